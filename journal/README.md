@@ -172,6 +172,9 @@ One page for each: how it showed, its cause, the fix and its test, and what the 
 
 ### Open
 
+- [Taking a label back with `--as-of` restores an undone merge](label_taken_back_with_as_of_restores_an_undone_merge.md)
+- [An erased patient's date of birth can be guessed](erased_patients_date_of_birth_can_be_guessed.md)
+- [An earlier release's restoration falls to a fast clock](earlier_releases_restoration_falls_to_a_fast_clock.md)
 These are the README's [known issues](../README.md#known-issues). Most are fixed in part, and their pages say what remains.
 
 - [A restored erasure looks like a request that nobody made](restored_erasure_is_a_request_that_nobody_made.md)
@@ -185,9 +188,6 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [A running site forgot a frozen audit when its disk went](running_site_forgets_a_frozen_audit_when_its_disk_goes.md)
 - [A plan and an invitation at once pass the budget](plan_and_invitation_at_once_pass_the_budget.md)
 - [Two invitations at once passed the budget](two_invitations_at_once_pass_the_budget.md)
-- [A refused restoration hides a lost withdrawal](refused_restoration_hides_a_lost_withdrawal.md)
-- [A feed's withdrawal hides an officer's lost link](feeds_withdrawal_hides_an_officers_lost_link.md)
-- [A restore after a late merge drops the trail's calls](restore_after_a_late_merge_drops_the_trails_calls.md)
 - [A refused load spoils the keepers' copy of a removed hospital's roster](refused_load_spoils_the_keepers_copy_of_a_removed_roster.md)
 - [An emptied removed hospital is unsure although its roster has returned](emptied_removed_hospital_is_unsure_despite_its_returned_roster.md)
 - [A recovery gives a complete erasure a false addendum](recovery_gives_a_complete_erasure_a_false_addendum.md)
@@ -839,6 +839,17 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [A site that got no lease for want of keepers did not say so](restored_site_and_a_dead_one_stop_all_predictions.md)
 - [A restored erasure dropped the records of a number's true owner](restored_erasure_drops_records_of_numbers_true_owner.md)
 - [A withdrawal that the trail remembered was dropped](withdrawal_that_the_trail_remembers_is_dropped.md)
+- [The wait for one trail stopped all erasures at another site](wait_for_one_trail_stops_all_erasures_at_another_site.md)
+- [A second withdrawal was not named, and a resend erased a stranger](second_withdrawal_is_not_named_and_the_resend_erases_a_stranger.md)
+- [A draft of a rewritten number gained the real patient](draft_of_a_rewritten_number_gains_the_real_patient.md)
+- [A renamed draft got a new deadline](renamed_draft_gets_a_new_deadline.md)
+- [A lost request stayed a trouble after its erasure was back](lost_request_stays_a_trouble_after_its_erasure_is_back.md)
+- [A restored erasure lost its hospital and its time](restored_erasure_loses_its_hospital_and_time.md)
+- [A reused id erased its new patient although her chart was sent](reused_id_with_a_chart_still_erases_its_new_patient.md)
+- [A restored site without keepers acted on no request](restored_site_without_keepers_acts_on_no_request.md)
+- [A restore after a late merge dropped the trail's calls](restore_after_a_late_merge_drops_the_trails_calls.md)
+- [A feed's withdrawal hid an officer's lost link](feeds_withdrawal_hides_an_officers_lost_link.md)
+- [A refused restoration hid a lost withdrawal](refused_restoration_hides_a_lost_withdrawal.md)
 - [A lost withdrawal was not named, and a stranger was erased](lost_withdrawal_is_not_named_and_a_stranger_is_erased.md)
 - [A chart's lost correction was not named](lost_correction_of_a_chart_is_not_named.md)
 - [A recovery named withdrawals that were never lost](recovery_names_withdrawals_that_were_never_lost.md)
@@ -866,7 +877,6 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [A new leader without keepers withheld old certificates](new_leader_without_keepers_withholds_old_certificates.md)
 - [A resumed site does not miss its records](resumed_site_does_not_miss_its_records.md)
 - [Times that nobody was told can replace reported ones](unreported_times_replace_reported_ones.md)
-- [A restored site without keepers acts on no request](restored_site_without_keepers_acts_on_no_request.md)
 - [A restored removed hospital reports a recovered loss again](restored_removed_hospital_reports_a_recovered_loss_again.md)
 - [A hub without a quorum took over three seconds to stop](hub_without_a_quorum_takes_over_three_seconds_to_stop.md)
 - [A starting hub could answer from an unchecked file](starting_hub_answers_from_an_unchecked_file.md)
@@ -896,7 +906,6 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [An erasure stayed open if a learner's `restore` raised](erasure_stays_open_when_restore_or_the_control_raises.md)
 - [A handled import inside a search kept erasures open](handled_import_inside_a_search_keeps_erasures_open.md)
 - [A passing `ImportError` was blamed on the records](passing_import_error_is_blamed_on_the_records.md)
-- [A reused id can erase its new patient although her chart was sent (open)](reused_id_with_a_chart_still_erases_its_new_patient.md)
 - [A dated chart with every trait aborted its site](dated_chart_of_an_erased_patient_aborts_the_site.md)
 - [An older export of Patients brought back an undone merge](older_export_of_patients_restores_undone_merge.md)
 - [An export of results made an old merge the newest](export_of_results_makes_an_old_merge_the_newest.md)

@@ -1,4 +1,4 @@
-# A restore after a late merge drops the trail's calls (open)
+# A restore after a late merge dropped the trail's calls
 
 **Found by.** A test of the fixes to the ledger and restores, on 7150419f.
 
@@ -6,6 +6,8 @@
 
 **The cause.** The second backup's mark is later than those events, and does not count them. Only `new_to_site` shows that, and `end_comparison` has emptied it. So `Returns::beyond` in `crates/office/src/returns.rs` passes them over.
 
-**The fix.** None has been tried. After a restore, a mark that does not count all earlier events should witness none of them.
+**The fix.** If the trail has more events up to the mark than the mark and the known merges account for, that mark witnesses none of them. The site then goes by the last earlier mark that counts all, and by its deposits. Registries' lists are compared from the same place.
 
-**The test.** [Its script](../tests/known_bugs/ledger/restore_after_a_late_merge_drops_the_trails_calls.py) is an expected failure.
+**The cost.** A site with a mirror makes no deposits, so it may then show the hubs every call that it ever took. Old withdrawals that others have overruled lead to drafts, and old refused requests are named as lost.
+
+**The test.** `test_a_backup_from_before_a_late_merge_hides_nothing_of_that_trail` in `tests/test_restored_trails.py`. It failed before the fix, with a mirror and without.

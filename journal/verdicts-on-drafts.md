@@ -11,11 +11,11 @@ All 44 reproductions of drafts, persons and identifiers passed after the fixes b
 | A refused load makes its hospital a holder. | [Fixed](refused_load_makes_hospital_a_holder.md), unless the erasure overtakes the load. |
 | Carriers of a number beyond the 65th of a hospital are in no draft. | Fixed earlier. Its reproduction passes. |
 | After a restore, a list of which only some patients are erased can be cancelled. | A limit, by reading alone. A confirmed approval leaves none of the list unerased, so in that case no approval has succeeded. [Other requests may have erased those](executed_list_can_be_cancelled.md). |
-| Keyed hashes of sex and date of birth outlive the erasure. | Open, with no attempt and no script. They are what keeps a late stranger's chart from being erased, and the ledger cannot drop an entry. [The security page](../docs/security.md) states it. |
+| Keyed hashes of sex and date of birth outlive the erasure. | Open, with [a script and a page](erased_patients_date_of_birth_can_be_guessed.md). They are what keeps a late stranger's chart from being erased, and the ledger cannot drop an entry. [The security page](../docs/security.md) states it. |
 | Any one hospital or `erase` token can erase anybody, and the second person is off by default. | A limit of the design, which the security page states. An erasure must not need another hospital's consent. Nothing was run. |
 | A `load` token can keep a shared number's charts out of the model, and can learn something from replies and versions. | Open, with a script. [No fix keeps promise 66](a-feed-knows-only-its-charts.md#what-no-design-can-tell). Such a token can also keep that patient's erasure open, until an officer cancels its draft. |
-| A restoration that an earlier release wrote can be undone by a withdrawal that returns under a fast clock. | Open, with no attempt and no script. It is [known only by reading](third-attack-on-links.md). |
-| The simulator excuses a restoration that overrules a later withdrawal if both the epoch and the clock go back. | Open. We did not try it on real processes. Such a link erases nobody, and its draft now keeps the erasure open. |
+| A restoration that an earlier release wrote can be undone by a withdrawal that returns under a fast clock. | Open for 9c4fe45, with [a script and a page](earlier_releases_restoration_falls_to_a_fast_clock.md). |
+| The simulator excuses a restoration that overrules a later withdrawal if both the epoch and the clock go back. | A limit, since only a clock could order the two once the hubs have restarted. On real processes the link came back as a draft, its repeat was skipped as withdrawn, and nobody was erased across it (`tests/test_links_under_fast_clocks.py`). |
 | Seeds 70011 and 70012 of the check of promises were not repeated after carriers of a contested number got drafts. | They were still not repeated. Two short runs of that check with seed 63001 kept promise 67, and the simulator checks every carrier. |
 | A chart that states nothing is erased with a stranger who has its number. | [Fixed earlier](chart_without_traits_is_erased_with_stranger.md), and its reproduction passes. A twin of one sex at another hospital still cannot be told apart, which the README says. |
 | Wrong links of an earlier release erase strangers. | [Fixed](old_link_erases_stranger.md). We also tried it once each on folders of 6881317d that were upgraded directly, through d5d8d780, and with the ledger lost afterwards. |
@@ -40,6 +40,11 @@ All 44 reproductions of drafts, persons and identifiers passed after the fixes b
 | Simulator seeds 200003034, 200003534 and 200003865, which they do not run either, fail with `NoDraft`. | The oracle was wrong. A recovery brought back only a draft's cancellation, and it forgot that the chart had had a draft. We traced the second seed; the other two had come to take other paths. |
 | Of the 8,000 seeds from 200001000 on, one more failed, with `ReusedDraftId`. | It was [a bug](late_approval_cancels_another_draft.md), and is fixed. |
 | Approving one draft can erase a chart whose own draft was cancelled. | A limit, and we ran nothing. The review shows that chart, and an approval is of what was shown. |
+| A draft that would erase no records can keep an erasure open. | It does, and that is right. We showed it with a feed's link from the draft's id to another hospital's patient. Approving the draft left a second one with those records, so completing earlier would have skipped that decision. If the feed's link came before the request, the erasure completes, and names the draft. |
+| A draft that an upgrade or a recovery renames gets a new `created_at`. | [Fixed](renamed_draft_gets_a_new_deadline.md). |
+| An approved draft's restored erasure is reported as `requests_lost`, and that trouble stays after another site has erased the patient. | [Fixed](lost_request_stays_a_trouble_after_its_erasure_is_back.md). |
+| An upgrade from 6881317d names a refused request as `requests_lost`. | It does, for one that got 503 within ten seconds of the trail's last event. That is a limit. That release noted neither refusals nor whether a folder is current, so a restore that lost a confirmed request leaves the same files. The trouble is true, since the ledger lacks that erasure, and ends once the request is sent again. |
+| A draft that names only `412345.0` gains the real patient. | [Fixed](draft_of_a_rewritten_number_gains_the_real_patient.md). |
 
 ## Three scripts that no rule can pass
 

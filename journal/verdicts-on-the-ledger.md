@@ -73,7 +73,7 @@ An independent test tried these two with one hub and two hospitals, and neither 
 | the fault | where it stands |
 |---|---|
 | Losing the first entries of two eras in a row misorders them. | [The rules show it](unreported_times_replace_reported_ones.md), as an expected failure. |
-| A restored site without keepers acts on no request. | It has [a script and a page](restored_site_without_keepers_acts_on_no_request.md). |
+| A restored site without keepers acts on no request. | [Fixed](restored_site_without_keepers_acts_on_no_request.md). |
 | A restored removed hospital asks for a recovery again. | It has [a script and a page](restored_removed_hospital_reports_a_recovered_loss_again.md). |
 | At 400 hospitals, a new leader took 20 s to welcome the sites, and some refused predictions. | It breaks promise 75, where it is marked. [One cause of refusals](roster_in_parts_lets_a_lease_run_out.md) is fixed, and the rows that [the slow sweep](four-hundred-hospitals.md#open-a-new-leader-after-many-storms) leaves to a welcome are [now bounded](welcome_lists_every_owed_erasure.md). The run, which needs 500,000 erasures, has not been repeated. |
 | On an overloaded machine, recovering 580,000 requests took 707 s, and lookups got 503 for 270 s more. | It is slow, but it ended with right answers, and no promise limits a recovery's time. It was not measured again. |

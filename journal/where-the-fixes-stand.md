@@ -64,6 +64,5 @@ They found most as strict as before, or stricter. Two that had become weaker are
 
 ## Leads without a script
 
-- A draft that would erase no records can keep an erasure open. Placeholder dates in older folders may rule out true matches.
+- Placeholder dates in older folders may rule out true matches.
 - The loss of a removed hospital's records on an old machine goes unnoticed, and the erasure says `not_found`. A restore of every node undoes a removal without a word.
-- An upgrade from 6881317d names a refused request as `requests_lost`. That trouble also stays after another site has erased the patient.

@@ -14,7 +14,7 @@ The site also notes them as `withdrawals_lost` and `links_lost`, and names that 
 We did not have the site simply repeat its calls, because the trail says neither whether a call was refused nor what another hospital said afterwards.
 
 **The cost.** An officer must decide drafts that a whole ledger would not have had, and their charts are set aside meanwhile. After a restore, that can also happen to a withdrawal that was refused, or that another hospital has overruled. Restoring the link ends the doubt.
-A restored site that has sent links or charts answers requests with 503, and does not act on them, until it has compared its trail with the ledger. That needs a quorum of the keepers.
+A restored site that has sent links or charts answers requests with 503, and does not act on them, until it has shown the hubs what its trail has of them.
 
 **What is left.** A number that a chart has gained, a link for which the quota has no room and [most calls that an earlier release recorded](earlier_releases_lost_withdrawal_is_not_even_named.md) are only named. So is everything while a hub of the previous release leads. After a recovery, only what the hubs find lacking is named, and lost proposals never are.
 

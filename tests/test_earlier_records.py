@@ -181,6 +181,26 @@ def test_an_erasure_reaches_the_rewritten_number_of_a_linked_id(upgrade: Upgrade
     assert [status(net, site)["records"] for site in net.sites] == [2, 2]
 
 
+def test_a_draft_of_a_rewritten_number_does_not_gain_the_real_one(upgrade: Upgrade) -> None:
+    net = upgrade("6881317d-rewritten-number")
+    token = command("token", "create", net.folder / "site-2", "second", "--role", "erase").strip()
+    send(net, rows("412345", [1, 2, 3]), site="site-2")
+    request = {"patient_ids": ["412345.0"], "draft_only": True}
+    draft = "/v1/drafts/" + eventually(lambda: net.call("site-2", "/v1/erasures", json=request).json().get("draft"))
+    net.persist("site-1", "/v1/links", json={"links": [["412345", "900001"]]})
+    net.kill("site-2")
+    net.start("site-2").settle()
+
+    def approve() -> int:
+        path = f"{draft}/approve?wait=complete&review={net.persist('site-2', draft)['review']}"
+        return net.call("site-2", path, json={}, headers={"Authorization": f"Bearer {token}"}).status_code
+
+    assert approve() == 422
+    net.persist("site-1", "/v1/links/withdraw", json={"links": [["412345", "412345.0"]]})
+    assert approve() == 202
+    assert [status(net, site)["records"] for site in net.sites] == [4, 5]
+
+
 def test_a_rewritten_number_that_is_linked_does_not_take_the_real_one_along(upgrade: Upgrade) -> None:
     net = upgrade("6881317d-rewritten-number")
     net.persist("site-1", "/v1/links", json={"links": [["412345", "900001"]]})

@@ -17,7 +17,14 @@ def back_up(net: Federation, backups: Path) -> None:
     net.start()
 
 
-def restore(net: Federation, backups: Path, *, merges_trail_late: bool = False, again: bool = False) -> None:
+def restore(
+    net: Federation,
+    backups: Path,
+    *,
+    merges_trail_late: bool = False,
+    again: bool = False,
+    keeps_trail_in_place: bool = False,
+) -> None:
     office = net.folder / "site-1/data/office"
     net.close()
     trail = shutil.move(office, backups / "trail")
@@ -33,7 +40,9 @@ def restore(net: Federation, backups: Path, *, merges_trail_late: bool = False, 
     if again:
         shutil.rmtree(office.parent)
         shutil.copytree(backups / "site-1", office.parent)
-    shutil.move(trail, office / "restored-1")
+    if keeps_trail_in_place:
+        shutil.rmtree(office)
+    shutil.move(trail, office if keeps_trail_in_place else office / "restored-1")
     net.start()
 
 

@@ -268,3 +268,136 @@ def test_sending_lost_charts_again_follows_no_merge_that_a_later_one_undid(
     eventually(lambda: noted(net, "erasures_restored"))
     send_both()
     assert not erasure_of(net, "other") and net.persist("site-1", "/v1/drafts")["drafts"]
+
+
+@pytest.mark.parametrize("has_mirror", [False, True])
+def test_a_backup_from_before_a_late_merge_hides_nothing_of_that_trail(
+    federation: Callable[..., Federation], tmp_path: Path, has_mirror: bool
+) -> None:
+    net = (with_mirror(federation(1)) if has_mirror else federation(1)).start()
+    net.load("site-1", ["patient", "other", "erased"])
+    net.persist("site-1", "/v1/links", json=LINK)
+    back_up(net, tmp_path / "first")
+    net.persist("site-1", "/v1/links/withdraw", json=LINK)
+    net.erase("site-1", ["erased"])
+    eventually(lambda: noted(net, "patients_erased"))
+    net.close()
+    trail = shutil.move(net.folder / "site-1/data/office", tmp_path / "trail")
+    shutil.rmtree(net.folder / "mirror", ignore_errors=True)
+    for node in net.nodes:
+        shutil.rmtree(net.folder / node / "data")
+        shutil.copytree(tmp_path / "first" / node, net.folder / node / "data")
+    await_mark(net.start())
+    back_up(net, tmp_path / "second")
+    net.kill("site-1")
+    shutil.move(trail, net.folder / "site-1/data/office/restored-1")
+    net.start("site-1").erase("site-1", ["taken-once-the-trail-is-shown"])
+    net.close()
+    shutil.rmtree(net.folder / "mirror", ignore_errors=True)
+    restore(net, tmp_path / "second", keeps_trail_in_place=True)
+    net.erase("site-1", ["patient"])
+    assert erasure_of(net, "erased") and not erasure_of(net, "other")
+
+
+def test_a_restored_site_acts_on_a_request_without_the_keepers_but_heeds_its_trail(
+    federation: Callable[..., Federation], tmp_path: Path
+) -> None:
+    net = with_mirror(federation(3)).start()
+    net.load("site-1", ["patient", "other", "alias"])
+    net.persist("site-1", "/v1/links", json=LINK)
+    net.settle()
+    for site in ("site-2", "site-3"):
+        net.kill(site)
+    assert net.call("site-1", "/v1/erasures", json={"patient_ids": ["nobody"]}).status_code == 503
+    # Only the trail has this withdrawal, and cannot show that it was refused.
+    too_late = {"links": [*LINK["links"], ["nobody", "somebody"]]}
+    assert net.call("site-1", "/v1/links/withdraw", json=too_late).status_code == 409
+    net.kill("site-1")
+    data = net.folder / "site-1/data"
+    shutil.copytree(shutil.move(data, tmp_path / "backup"), data)
+    net.start("site-1")
+
+    def is_purged() -> bool:
+        assert net.call("site-1", "/v1/erasures", json={"patient_ids": ["patient"]}).status_code == 503
+        return net.call("site-1", "/v1/status").json()["records"] < 24
+
+    eventually(is_purged)
+    net.start("site-2", "site-3")
+    assert eventually(lambda: erasure_of(net, "patient").get("drafts")) and not erasure_of(net, "other")
+
+
+def test_a_lost_request_is_no_trouble_once_another_hospital_has_restored_it(
+    federation: Callable[..., Federation], tmp_path: Path
+) -> None:
+    net = federation(3, "--lease", "2s")
+    token = tamsin("token", "create", net.folder / "site-1", "index", "--role", "index").strip()
+    net.start().load("site-2", ["other"])
+    net.erase("site-1", ["patient"])
+    index = {"Authorization": f"Bearer {token}"}
+    (draft,) = net.persist("site-1", "/v1/links", json=LINK, headers=index)["drafts"]
+    back_up(net, tmp_path)
+    net.persist("site-1", f"/v1/drafts/{draft}/approve", json={})
+    eventually(lambda: "patients_erased" in net.call("site-2", "/v1/audit-trail/latest").text)
+    restore_all_and_stall(net, tmp_path, "site-2")
+    eventually(lambda: "requests_lost" in trouble(net))
+    net.processes["site-2"].send_signal(signal.SIGCONT)
+    eventually(lambda: erasure_of(net, "other") and "requests_lost" not in trouble(net))
+
+
+def test_a_restored_erasure_keeps_its_hospital_its_asker_and_its_time(
+    federation: Callable[..., Federation], tmp_path: Path
+) -> None:
+    def shown() -> list[list[object]]:
+        found = net.persist("site-2", "/v1/erasures/find", json={"patient_ids": ids})["erasures"]
+        fields = ("state", "reference", "requested_by", "accepted_at", "due_at", "later_requests")
+        return [[(erasure or {}).get(field) for field in fields] for erasure in found]
+
+    net, ids = federation(2, "--lease", "2s").start(), ["patient", "other", "single"]
+    net.load("site-1", [*ids, "kept"])
+    net.persist("site-1", "/v1/links", json=LINK)
+    back_up(net, tmp_path)
+    for number, patient in enumerate(["patient", "single"]):
+        request = {"patient_ids": [patient], "reference": f"DSR-{number}"}
+        net.persist("site-2", "/v1/erasures?wait=complete", json=request)
+    eventually(lambda: noted(net, "patients_erased"))
+    before = shown()
+    restore_all_and_stall(net, tmp_path, "site-2")
+    net.processes["site-2"].send_signal(signal.SIGCONT)
+    eventually(lambda: all(erasure[0] == "complete" for erasure in shown()))
+    assert shown()[::2] == before[::2] and shown()[1][3] == before[1][3]
+    for patient in ids:
+        certificate = net.persist("site-2", f"/v1/erasures/{erasure_of(net, patient)['id']}/certificate")
+        (tmp_path / "certificate.json").write_text(json.dumps(certificate))
+        tamsin("verify", "--strict", "--trust", net.folder / "trust.json", tmp_path / "certificate.json")
+
+
+def test_a_trail_that_is_awaited_holds_up_no_other_sites_lost_erasures(
+    federation: Callable[..., Federation], tmp_path: Path
+) -> None:
+    net = federation(3, "--lease", "2s").start()
+    net.load("site-1", ["patient", "single", "kept"])
+    net.persist("site-1", "/v1/links", json=LINK)
+    net.persist("site-2", "/v1/links", json={"links": [["anna", "anna-2"]]})
+    back_up(net, tmp_path)
+    net.erase("site-1", ["patient", "single"])
+    eventually(lambda: noted(net, "patients_erased"))
+    restore_all_and_stall(net, tmp_path, "site-2")
+    net.erase("site-1", ["unlinked"])
+    eventually(lambda: all(erasure_of(net, id) for id in ("patient", "other", "single")))
+
+
+def test_a_second_withdrawal_is_named_and_the_restoration_that_it_overruled_erases_nobody(
+    federation: Callable[..., Federation], tmp_path: Path
+) -> None:
+    net = federation(2, "--lease", "2s").start()
+    for route in ("/v1/links", "/v1/links/withdraw"):
+        net.persist("site-1", route, json=LINK)
+    back_up(net, tmp_path)
+    net.persist("site-2", "/v1/links?restore=true", json=LINK)
+    net.persist("site-1", "/v1/links/withdraw", json=LINK)
+    restore_all_and_stall(net, tmp_path, "site-2")
+    net.processes["site-2"].send_signal(signal.SIGCONT)
+    eventually(lambda: "withdrawals_lost" in trouble(net))
+    net.erase("site-2", ["patient"])
+    assert net.persist("site-2", "/v1/links?restore=true", json=LINK)["drafts"]
+    assert not erasure_of(net, "other")

@@ -16,6 +16,8 @@ const ACTIONS = {
   linked: ["Linked identifiers", true],
   links_restored: ["Restored withdrawn links", true],
   unlinked: ["Withdrew links", true],
+  restoration_confirmed: ["A restoration of links was accepted", true],
+  withdrawal_confirmed: ["A withdrawal of links was accepted", true],
   late_link_held: ["Linked to an erased patient, which made a draft", true],
   draft_opened: ["Sent a list for approval", true],
   draft_approved: ["Approved a draft", true],
@@ -71,7 +73,7 @@ const ACTIONS = {
 /** After these, a patient's pseudonym is also the id of a request. */
 const NAME_REQUESTS = new Set(["erasure_requested", "draft_approved", "certificate_issued", "request_opened", "patients_erased", "linked_identifiers_erased", "request_recovered"]);
 /** One patient may have several of what these count. */
-const COUNT_IDENTIFIERS = new Set(["linked", "links_restored", "unlinked", "late_link_held", "linked_identifiers_erased", "draft_submitted", "draft_cancelled"]);
+const COUNT_IDENTIFIERS = new Set(["linked", "links_restored", "unlinked", "restoration_confirmed", "withdrawal_confirmed", "late_link_held", "linked_identifiers_erased", "draft_submitted", "draft_cancelled"]);
 const OF_THE_SITE = new Set(["started", "gap", "events_dropped", "standby_loaded", "standby_removed", "standby_damaged", "standby_began", "standby_ended"]);
 const ALARMING = new Set(["refused", "events_dropped", "gap", "request_recovered", "standby_damaged"]);
 

@@ -56,6 +56,8 @@ pub struct TrailMarks {
     pub confirmed: AtomicI64,
     /// Whether an answer has waited for the ledger in vain since the last mark.
     pub is_cut_off: AtomicBool,
+    /// Whether a restored trail's links were shown ahead of the rest of its comparison with the ledger.
+    pub are_links_shown: AtomicBool,
 }
 
 /// Lets a site take one list at a time, so that each is compared with all of the one before.

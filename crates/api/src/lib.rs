@@ -113,6 +113,7 @@ pub async fn serve(listener: TcpListener, site: Site) -> Result<(), Error> {
     tokio::spawn(plausibility::watch(app.clone()));
     tokio::spawn(routes::retention::enforce(app.clone()));
     tokio::spawn(routes::follower::run(app.clone()));
+    tokio::spawn(routes::lost_requests::watch(app.clone()));
 
     let mut router = Router::from(routes::public()).route_layer(from_fn_with_state(
         app.requests.clone(),

@@ -96,6 +96,7 @@ impl Question {
     ) -> Reply {
         let state = rules.state();
         let overview = || rules.overview(clock::now(), clock::wall_ms());
+        let drafts = |links| Some(Answer::Drafts(state.dated(links, clock::wall_ms())));
         let answer = match &self.query {
             Query::Erasures { .. } | Query::Preview(_) => Ok(Some(self.look_patients_up(state))),
             &Query::LinksOfDraft(id) | &Query::Drafts(Some(id)) if state.is_draft_id_reused(id) => {
@@ -108,11 +109,9 @@ impl Question {
             Query::ChartAuthors(draft) => {
                 Ok(Some(Answer::ChartAuthors(state.chart_authors(*draft))))
             }
-            &Query::DraftsFrom(start) => Ok(Some(Answer::Drafts(
-                state.waiting_links_from(self.site, start),
-            ))),
-            Query::Drafts(None) => Ok(Some(Answer::Drafts(state.waiting_links(self.site)))),
-            Query::Drafts(Some(position)) => Ok(Some(Answer::Drafts(state.draft(*position)))),
+            &Query::DraftsFrom(start) => Ok(drafts(state.waiting_links_from(self.site, start))),
+            Query::Drafts(None) => Ok(drafts(state.waiting_links(self.site))),
+            Query::Drafts(Some(position)) => Ok(drafts(state.draft(*position))),
             Query::Proof(_) => unreachable!("the prover's queue takes these"),
             Query::Version(name) => Ok(state.version(*name).map(Answer::Version)),
             Query::Contribution(name) => manifest(state, ledger, self.site, *name),
@@ -146,6 +145,10 @@ impl Question {
             }
             Query::Within(range) => Ok(Some(Answer::Within(state.erasures().within(range)))),
             &Query::Trail(after) => Ok(state.trail_page(self.site, after).map(Answer::Trail)),
+            Query::TrailMark => Ok(state
+                .member(self.site)
+                .map(|member| Answer::TrailMark(member.trail))),
+            Query::Vouchers(lines) => Ok(Some(rules.vouchers(self.site, lines))),
             Query::Deposited => {
                 let member = state.member(self.site);
                 Ok(member.map(|member| Answer::Deposited(member.deposited)))

@@ -192,14 +192,14 @@ impl Office {
         case.into_iter().flatten().copied().collect()
     }
 
-    /// Adds a line for those of the ledger's `items` that have none. Calls must not overlap.
-    pub fn note_erasures(
+    /// The lines that the trail lacks for the ledger's `items`. They must be noted before the next call.
+    pub fn lines_for(
         &self,
         own: SiteId,
         items: &[TrailItem],
         label: impl Fn(SiteId) -> String,
         tag_of: impl Fn(&str) -> Tag,
-    ) {
+    ) -> Vec<Event> {
         let mut lines = BTreeMap::<_, Vec<Pseudonym>>::new();
         let held = items
             .iter()
@@ -232,6 +232,7 @@ impl Office {
             .iter()
             .filter_map(|item| Some((item.pseudonym, item.erased_with?)));
         let mut causes = BTreeMap::from_iter(causes);
+        let mut events = Vec::new();
         for ((accepted_ms, line), pseudonyms) in lines {
             let since = Timestamp(accepted_ms);
             let event = |action, words: &str| Event {
@@ -262,8 +263,9 @@ impl Office {
                     )
                 },
             };
-            self.note(event.about(pseudonyms));
+            events.push(event.about(pseudonyms));
         }
+        events
     }
 
     /// The line that an erasure which this site took still needs, if any.

@@ -5,6 +5,8 @@ use std::collections::BTreeSet;
 use tamsin_client::shapes::{Action, Event};
 use tamsin_protocol::Pseudonym;
 
+use crate::{Office, lock};
+
 #[derive(Default)]
 pub(crate) struct LostRequests {
     erasures: BTreeSet<Pseudonym>,
@@ -14,8 +16,11 @@ pub(crate) struct LostRequests {
 
 impl LostRequests {
     pub(crate) fn apply(&mut self, event: &Event) {
-        use Action::{DraftApproved, DraftCancelled, LinksRestored};
-        if matches!(event.action, LinksRestored | DraftApproved | DraftCancelled) {
+        use Action::{DraftApproved, DraftCancelled, RestorationConfirmed};
+        if matches!(
+            event.action,
+            RestorationConfirmed | DraftApproved | DraftCancelled
+        ) {
             for id in &event.pseudonyms {
                 self.withdrawals.remove(id);
             }
@@ -59,5 +64,19 @@ impl LostRequests {
             ));
         }
         (!troubles.is_empty()).then(|| troubles.join("; also, "))
+    }
+}
+
+impl Office {
+    /// The requests that the site's trouble names as lost.
+    pub fn lost_requests(&self) -> Vec<Pseudonym> {
+        Vec::from_iter(lock(&self.register).lost_requests.erasures.iter().copied())
+    }
+
+    /// Takes those out that the ledger was `found` to have. The trail does not keep this, since the next
+    /// start may follow another restore.
+    pub fn forget_lost_requests(&self, found: impl Iterator<Item = Pseudonym>) {
+        let lost = &mut lock(&self.register).lost_requests.erasures;
+        found.for_each(|id| _ = lost.remove(&id));
     }
 }

@@ -1,5 +1,6 @@
 //! The identifiers of one request, as the audit trail has them.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tamsin_client::shapes::Event;
@@ -11,6 +12,7 @@ pub struct Patients {
     all: Arc<[Pseudonym]>,
     /// How many at the start of `all` were asked for.
     asked: usize,
+    unmeant: BTreeSet<Pseudonym>,
 }
 
 impl Patients {
@@ -19,7 +21,21 @@ impl Patients {
         Self {
             all: asked.iter().copied().chain(linked).collect(),
             asked: asked.len(),
+            unmeant: BTreeSet::new(),
         }
+    }
+
+    /// Notes the real `numbers` of which the request names only rewritten ones. Unless it has them already,
+    /// they must not join it while it waits as a draft.
+    pub fn sparing(mut self, numbers: &[Pseudonym]) -> Self {
+        self.unmeant.extend(numbers);
+        self.all.iter().for_each(|id| _ = self.unmeant.remove(id));
+        self
+    }
+
+    /// Whether `id` is one of those.
+    pub fn spares(&self, id: Pseudonym) -> bool {
+        self.unmeant.contains(&id)
     }
 
     /// Those that were asked for, in the order sent.
@@ -37,6 +53,7 @@ impl Patients {
         Self {
             all: event.pseudonyms.as_slice().into(),
             asked: event.pseudonyms.len().saturating_sub(linked),
+            unmeant: event.unmeant.iter().copied().collect(),
         }
     }
 
@@ -45,6 +62,7 @@ impl Patients {
         let linked = (self.all.len() - self.asked) as u64;
         Event {
             linked: (linked > 0).then_some(linked),
+            unmeant: self.unmeant.iter().copied().collect(),
             ..event.about(self.all.to_vec())
         }
     }

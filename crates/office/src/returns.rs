@@ -72,9 +72,16 @@ impl Returns {
             |mark: &TrailMark| originals.range(..=mark.last_id).count() as u64 <= mark.events;
         let counted = marks.filter(counts_all).map(|mark| mark.last_id).max();
         let counted = counted.unwrap_or(FOLDER_RESTORED);
+        // After a further restore, nothing says any more which events were merged since the mark.
+        let old = originals.range(..=mark.last_id);
+        let old = old.filter(|id| !self.new_to_site.contains(id));
+        let passed_over = match old.count() as u64 <= mark.events {
+            true => &self.new_to_site,
+            false => originals,
+        };
         let is_uncounted =
-            |id: &i64| *id > mark.last_id || (*id > counted && self.new_to_site.contains(id));
-        let first_passed_over = self.new_to_site.range(counted + 1..).next();
+            |id: &i64| *id > mark.last_id || (*id > counted && passed_over.contains(id));
+        let first_passed_over = passed_over.range(counted + 1..).next();
         Unwitnessed {
             follows_restore: self.follows_restore,
             after: first_passed_over.map_or(mark.last_id, |id| mark.last_id.min(id - 1)),

@@ -35,6 +35,12 @@ impl Traits {
         Tag(std::array::from_fn(|at| chart.0[at]))
     }
 
+    /// Marks these traits of `chart` as perhaps another patient's. The mark takes the place of the order of birth.
+    pub(crate) fn in_doubt(self, chart: Pseudonym) -> Self {
+        let [sex, year, month, day, _birth_order] = self.0;
+        Self([sex, year, month, day, Some(Self::disputed(chart))])
+    }
+
     /// Whether both charts state some trait, and state it differently.
     pub(crate) fn contradict(self, other: Self) -> bool {
         let mut both = std::iter::zip(self.0, other.0).filter_map(|(one, other)| one.zip(other));

@@ -154,8 +154,9 @@ pub struct WaitingLink {
     pub link: PatientLink,
     /// The end that is erased.
     pub erased: Pseudonym,
-    /// When the request for that end was accepted, since 1970.
-    pub accepted_ms: u64,
+    /// When the request for that end was accepted, since 1970. In an [`Answer::Drafts`](crate::Answer::Drafts)
+    /// of wire format 9, it is when the link was made if that was later.
+    pub since_ms: u64,
     /// The site that took the request for that end.
     pub asked_at: SiteId,
     /// The [`Origin::requester`] of that request, if it was recorded.
@@ -163,9 +164,9 @@ pub struct WaitingLink {
 }
 
 impl WaitingLink {
-    /// When it began to wait, since 1970: when it was made or its end was erased, whichever was later.
-    pub fn since_ms(&self, now_ms: u64) -> u64 {
-        self.link.position.waits_since_ms(self.accepted_ms, now_ms)
+    /// Lets it wait only since it was `made`, if that was after its end was erased.
+    pub fn date(&mut self, made: Position, now_ms: u64) {
+        self.since_ms = made.waits_since_ms(self.since_ms, now_ms);
     }
 
     /// The end that is not erased.

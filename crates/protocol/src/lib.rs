@@ -54,6 +54,7 @@ mod unexplained;
 mod version;
 mod version_update;
 mod vocabulary;
+mod voucher;
 mod weight;
 mod wire_format;
 
@@ -112,5 +113,6 @@ pub use unexplained::Unexplained;
 pub use version::{Presence, Provenance, Version};
 pub use version_update::{SlotUpdate, VersionUpdate};
 pub use vocabulary::Vocabulary;
+pub use voucher::{Vouched, Voucher};
 pub use weight::Weight;
 pub use wire_format::WireFormat;

@@ -224,6 +224,8 @@ pub enum Call {
     /// Like [`Call::Reconfigure`], but only while the hospitals' decisions and admissions have this
     /// [fingerprint](crate::governance::Governance::fingerprint). It needs wire format 9.
     ReconfigureIf(Digest, ConfigChange),
+    /// Like [`Call::Erase`], for requests that only an audit trail remembers. It needs wire format 9.
+    EraseAgain(Vec<ErasureOrder>, Vec<crate::Vouched>),
 }
 
 /// The outcome of a [`Call`].
@@ -260,7 +262,7 @@ pub enum Reply {
 
 impl Reply {
     /// What a client hears of a reply that is [unkept](Self::Unkept).
-    pub(crate) fn unkept() -> Self {
+    pub fn unkept() -> Self {
         let reason = "too few of the hospitals that keep copies of the ledger have saved its latest \
                       entries, so a restored hub could lose them; `tamsin status` names those \
                       keepers; send this again once more of their sites are running";

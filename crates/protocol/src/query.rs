@@ -8,10 +8,10 @@ use serde::{Deserialize, Serialize};
 use crate::governance::OpenProposal;
 use crate::overview::{Backlog, Bookmark, Feed, Keepers, Network, Received};
 use crate::sealing::{Sample, Sampling};
-use crate::trail::{DamagedDeposit, Deposit, Deposited, TrailPage, TrailPlace};
+use crate::trail::{DamagedDeposit, Deposit, Deposited, TrailMark, TrailPage, TrailPlace};
 use crate::{
     Digest, ErasureStatus, LogIndex, Manifest, Millis, PatientLink, Position, Preview, Pseudonym,
-    Seal, SiteId, Stage, StatusList, Tag, WaitingLink, WireFormat,
+    Seal, SiteId, Stage, StatusList, Tag, Voucher, WaitingLink, WireFormat,
 };
 
 /// How far a site has come with a candidate.
@@ -117,6 +117,10 @@ pub enum Query {
     FormerHolders(Vec<Pseudonym>),
     /// See [`State::unclaimed`](crate::State::unclaimed).
     Unclaimed(Vec<Pseudonym>),
+    /// The mark that [`Query::Trail`] gives too. This answer waits for no keeper.
+    TrailMark,
+    /// A voucher for each of these lists of erased identifiers.
+    Vouchers(Vec<Vec<Pseudonym>>),
 }
 
 impl Query {
@@ -126,6 +130,8 @@ impl Query {
         match self {
             Self::ChartAuthors(_)
             | Self::DraftsFrom(_)
+            | Self::TrailMark
+            | Self::Vouchers(_)
             | Self::FormerErasers
             | Self::FormerHolders(_)
             | Self::Unclaimed(_) => WireFormat::NEWEST,
@@ -218,4 +224,8 @@ pub enum Answer {
     FormerHolders(Vec<(SiteId, Option<Seal>, Vec<Pseudonym>)>),
     /// Those numbers.
     Unclaimed(Vec<Pseudonym>),
+    /// What the site last said of its audit trail.
+    TrailMark(TrailMark),
+    /// In the order asked. A list gets none if one of its erasures does not concern the site.
+    Vouchers(Vec<Option<Voucher>>),
 }

@@ -92,6 +92,11 @@ impl Error {
         }
     }
 
+    /// Whether the hub withheld its reply because too few keepers have saved what it reports.
+    pub fn is_for_want_of_keepers(&self) -> bool {
+        *self == Reply::unkept().into()
+    }
+
     pub(crate) fn stopping() -> Self {
         Self::unavailable("the site is stopping")
     }

@@ -257,13 +257,23 @@ impl Site {
     /// to.
     pub async fn erase(
         &self,
+        orders: Vec<ErasureOrder>,
+        wait: Option<(Stage, Duration)>,
+    ) -> Result<Vec<ErasureStatus>, Error> {
+        self.erase_with(orders, None, wait).await
+    }
+
+    /// The same. Orders that the ledger had accepted before, and has lost, come with whatever `vouchers` they have.
+    pub async fn erase_with(
+        &self,
         mut orders: Vec<ErasureOrder>,
+        vouchers: Option<&[tamsin_protocol::Vouched]>,
         wait: Option<(Stage, Duration)>,
     ) -> Result<Vec<ErasureStatus>, Error> {
         let pseudonyms: Vec<Pseudonym> = orders.iter().map(|order| order.pseudonym).collect();
         self.retire_standby_of(&pseudonyms).await;
         self.add_aliases(&mut orders).await?;
-        let accepted = self.accept_orders(&orders).await?;
+        let accepted = self.accept_orders(&orders, vouchers).await?;
         if pseudonyms.iter().any(|id| id.is_stay()) {
             self.confirm_without(&pseudonyms).await;
         }

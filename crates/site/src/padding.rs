@@ -125,8 +125,12 @@ impl Site {
     }
 
     /// Refuses a rewritten number whose erasure would take the real one along, unless `ids` names that too.
-    /// Its sender may only mean to clear away the records that were stored wrongly.
-    pub async fn ensure_real_numbers_are_meant(&self, ids: &[PatientId]) -> Result<(), Error> {
+    /// Its sender may only mean to clear away the records that were stored wrongly. Returns the real numbers
+    /// that are not named, and that a later link must not bring in either.
+    pub async fn ensure_real_numbers_are_meant(
+        &self,
+        ids: &[PatientId],
+    ) -> Result<Vec<Pseudonym>, Error> {
         let systems = self.known_systems();
         let (mut rewritten, mut real) = (Vec::new(), Vec::new());
         for (row, id) in ids.iter().enumerate() {
@@ -140,21 +144,26 @@ impl Site {
             consume_budget().await;
         }
         if rewritten.is_empty() {
-            return Ok(());
+            return Ok(Vec::new());
         }
         let named = HashSet::<_>::from_iter(self.identify_for_lookup(ids).await?);
         let (persons, _) = self.preview(&rewritten).await?;
+        let mut unmeant = Vec::new();
         for ((row, number), person) in real.into_iter().zip(persons) {
+            if person.erased || named.contains(&number) {
+                continue;
+            }
             let mut linked = person.linked.iter().map(|(other, _)| other.pseudonym);
-            if !person.erased && !named.contains(&number) && linked.any(|other| other == number) {
+            if linked.any(|other| other == number) {
                 let rule = "this rewritten number is linked to the real one; to erase the patient, name \
                             the real number, and to erase only the records under this one, withdraw \
                             that link first";
                 let rule = rule.into();
                 return Err(Error::Identifier { row, rule });
             }
+            unmeant.push(number);
         }
-        Ok(())
+        Ok(unmeant)
     }
 }
 

@@ -8,7 +8,7 @@ use tamsin_protocol::{ErasureStatus, Pseudonym};
 use tamsin_records::PatientId;
 
 use super::erasures::{Options, accepted, submit};
-use super::links::reach_spellings;
+use super::links::{Unreached, reach_spellings};
 use crate::app::App;
 use crate::askers::Attempt;
 use crate::extract::{Object, Params, Who, check_ids};
@@ -58,13 +58,14 @@ pub async fn ask(
     app.site.ensure_spellings_are_known().await?;
     // A review decides for itself which other spellings are erased.
     let is_reviewed = reviewed.is_some();
-    let unlinked = reach_spellings(app, who, !is_reviewed, ids).await?;
+    let Unreached { unlinked, unmeant } = reach_spellings(app, who, !is_reviewed, ids).await?;
     if is_reviewed && !unlinked.is_empty() {
         let reason = "a patient is also stored under the id with outer spaces, and has too many \
                       identifiers for a preview to show that; to erase both, leave `reviewed` out";
         return Err(tamsin_site::Error::Invalid(reason.into()).into());
     }
     pseudonyms.extend(unlinked);
+    let options = options.sparing(unmeant);
     ask_by_id(app, who, reference, pseudonyms, reviewed, options).await
 }
 
@@ -83,7 +84,7 @@ pub async fn ask_by_id(
         other => Ok(other?),
     };
     let review = Review::of_request(app, pseudonyms, reviewed).await?;
-    let patients = review.patients();
+    let patients = review.patients().sparing(&options.unmeant);
     // Kept before the outcome is known: a request whose sender hangs up may still take effect.
     let ruling = (app.office).rule(who, reference.clone(), patients.clone(), options.draft_only)?;
     if let Ruling::Draft(id) = ruling {

@@ -240,6 +240,17 @@ async fn approve_list(
         if has_added_to(app, who, review) {
             return Err(Error::OwnDraft.into());
         }
+        if review
+            .patients()
+            .all()
+            .iter()
+            .any(|&id| list.patients.spares(id))
+        {
+            let reason = "this list names a rewritten number that has since been linked to the real \
+                          one; to erase only the records under the rewritten number, withdraw that \
+                          link first, and to erase the patient, ask for the real number";
+            return Err(tamsin_site::Error::Invalid(reason.into()).into());
+        }
         shown.confirm(id, list.patients.all(), &review.patients())?;
         app.office.approve_list(id, who, review.patients())?;
     } else if list.patients.asked() == list.patients.all()
@@ -572,8 +583,7 @@ pub fn by_draft(links: &[WaitingLink]) -> impl Iterator<Item = &[WaitingLink]> {
 
 /// When the draft of these links began to wait.
 fn since_ms(links: &[WaitingLink]) -> Option<u64> {
-    let now = Timestamp::now();
-    links.iter().map(|each| each.since_ms(now.0)).min()
+    links.iter().map(|each| each.since_ms).min()
 }
 
 /// How long each link's draft at this site has waited, as far as the site has heard of them.

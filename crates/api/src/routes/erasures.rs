@@ -37,18 +37,25 @@ pub struct Options {
     /// The request's body says this.
     #[serde(skip)]
     pub draft_only: bool,
+    /// See [`Patients::sparing`](tamsin_office::Patients::sparing).
+    #[serde(skip)]
+    pub unmeant: Vec<Pseudonym>,
 }
 
 impl Options {
     pub fn waiting_for(state: shapes::State) -> Self {
         Self {
             wait: Some(state),
-            draft_only: false,
+            ..Self::default()
         }
     }
 
     pub fn draft_only(self, draft_only: bool) -> Self {
         Self { draft_only, ..self }
+    }
+
+    pub fn sparing(self, unmeant: Vec<Pseudonym>) -> Self {
+        Self { unmeant, ..self }
     }
 
     pub(super) fn wait(&self) -> Option<(Stage, Duration)> {

@@ -7,7 +7,7 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use tamsin_office::Weight;
+use tamsin_office::{Event, Weight};
 use tamsin_protocol::trail::{TrailMark, TrailPlace};
 use tamsin_protocol::{Answer, Query, Quota};
 use tamsin_site::Error;
@@ -49,7 +49,21 @@ async fn follow(app: &App) -> Result<()> {
     fetch(app).await?;
     // A long deposit is made before the lock is taken, so that no answer's mark waits behind it.
     app.deposits.deposit().await;
-    mark(app, &mut *app.trail_place.lock().await, false).await
+    let mut place = app.trail_place.lock().await;
+    let outcome = mark(app, &mut place, false).await;
+    // The rest of the comparison may wait for hospitals that are down.
+    let is_held_up = matches!(&outcome, Err(Refusal::Site(error)) if place.is_some() || error.is_for_want_of_keepers());
+    if is_held_up && has_links_to_show(app) {
+        lost_requests::show_links_only(app).await?;
+        app.trail_marks
+            .are_links_shown
+            .store(true, Ordering::SeqCst);
+    }
+    outcome
+}
+
+fn has_links_to_show(app: &App) -> bool {
+    app.office.has_links_to_show() && !app.trail_marks.are_links_shown.load(Ordering::SeqCst)
 }
 
 /// Returns once the ledger knows of all that is durable in the trail, and so would show its loss, and
@@ -97,8 +111,7 @@ pub async fn check_registries(app: &App) -> Result<()> {
 pub async fn check_links(app: &App) -> Result<()> {
     let deadline = Instant::now() + COMPARISON_PATIENCE;
     // The follower makes the comparison, so that no caller who gives up can cut it short.
-    while app.office.has_links_to_show() && !app.site.with_rules(|rules| rules.is_removed()).await?
-    {
+    while has_links_to_show(app) && !app.site.with_rules(|rules| rules.is_removed()).await? {
         if Instant::now() >= deadline {
             let reason =
                 "this site was restored, and has yet to compare its audit trail with the ledger";
@@ -178,12 +191,30 @@ async fn catch_up(app: &App, place: &mut Option<TrailPlace>) -> Result<TrailMark
             office.note_stored_duplicates(&site.engine().earlier_copies());
         }
         let (own, tag_of) = (site.config().id, |who: &str| site.tag_of(who));
-        office.note_erasures(own, &page.items, |site| label(site, &names), tag_of);
+        let mut lines = office.lines_for(own, &page.items, |site| label(site, &names), tag_of);
+        add_vouchers(app, &mut lines).await?;
+        lines.into_iter().for_each(|line| office.note(line));
         *place = Some(page.reached);
         // Waiting for the disk keeps a long history from piling up in memory.
         office.sync().await?;
         if !page.has_more {
             return Ok(page.mark);
         }
+    }
+}
+
+async fn add_vouchers(app: &App, lines: &mut [Event]) -> Result<()> {
+    if lines.is_empty() {
+        return Ok(());
+    }
+    let erased = lines.iter().map(|line| line.pseudonyms.clone());
+    match app.site.ask(Query::Vouchers(erased.collect())).await {
+        Ok(Answer::Vouchers(vouchers)) => {
+            std::iter::zip(lines, vouchers).for_each(|(line, voucher)| line.voucher = voucher);
+            Ok(())
+        }
+        // A hub of the previous release gives none, and a removed hospital could use none.
+        Err(Error::NotFound | Error::Removed) => Ok(()),
+        other => Err(other?.into()),
     }
 }

@@ -195,18 +195,25 @@ async fn make_for_spellings(
     Ok(())
 }
 
-/// The same for a request to erase or its preview, which must not fail for want of such a link.
-/// Returns the spellings for which the person has no room.
+/// The other spellings of a request's ids that it does not reach by links.
+pub struct Unreached {
+    /// Those for which the person has no room.
+    pub unlinked: Vec<Pseudonym>,
+    /// The real numbers of which the request names only rewritten ones.
+    pub unmeant: Vec<Pseudonym>,
+}
+
+/// Links the spellings for a request to erase or its preview, which must not fail for want of such a link.
 pub async fn reach_spellings(
     app: &App,
     who: &str,
     may_erase: bool,
     ids: &[PatientId],
-) -> Result<Vec<Pseudonym>> {
-    app.site.ensure_real_numbers_are_meant(ids).await?;
+) -> Result<Unreached> {
+    let unmeant = app.site.ensure_real_numbers_are_meant(ids).await?;
     let persons = app.site.other_spellings(ids, true).await?;
     let mut parts = Vec::from_iter(persons.chunks(SPELLINGS_A_CALL).map(<[_]>::to_vec));
-    let mut unreached = Vec::new();
+    let mut unlinked = Vec::new();
     while let Some(part) = parts.pop() {
         if part.is_empty() {
             continue;
@@ -219,7 +226,7 @@ pub async fn reach_spellings(
             Ok(_) => {}
             // A row counts as refused only if it is so by itself.
             Err(Refusal::Site(Error::Link { row, .. })) => match &part[..] {
-                [only] => unreached.push(only[1].pseudonym),
+                [only] => unlinked.push(only[1].pseudonym),
                 _ => parts
                     .extend([&part[..row], &part[row..=row], &part[row + 1..]].map(<[_]>::to_vec)),
             },
@@ -242,7 +249,7 @@ pub async fn reach_spellings(
             Err(refusal) => return Err(refusal),
         }
     }
-    Ok(unreached)
+    Ok(Unreached { unlinked, unmeant })
 }
 
 /// Each is an id and one of its other spellings.
@@ -289,7 +296,16 @@ async fn make(
     };
     let event = event_of_call(recorded, sender.who, sender.is_limited, persons);
     app.office.record_if_room(event).await?;
-    send(app, sender, persons, action).await
+    let reply = send(app, sender, persons, action).await?;
+    if options.restore {
+        let rows = std::iter::zip(1.., persons);
+        let taken = rows.filter(|(row, _)| reply.withdrawn.binary_search(row).is_err());
+        let taken = Vec::from_iter(taken.map(|(_, person)| person.clone()));
+        let action = Action::RestorationConfirmed;
+        app.office
+            .note(event_of_call(action, sender.who, sender.is_limited, &taken));
+    }
+    Ok(reply)
 }
 
 async fn send(
@@ -408,6 +424,9 @@ pub async fn withdraw(
         .site
         .change_links(who, is_limited(&caller), action, &persons, &ids);
     let still_linked = counted_from_one(withdrawal.await?.still_linked);
+    let action = Action::WithdrawalConfirmed;
+    app.office
+        .note(event_of_call(action, who, is_limited(&caller), &persons));
     Ok(Json(WithdrawReply { still_linked }).into_response())
 }
 

@@ -47,7 +47,14 @@ impl LinkChanges {
     pub fn add(&mut self, event: &Event, is_judged: bool) {
         let if_lost = match event.action {
             _ if event.pseudonyms.len() < 2 => return,
-            Action::Linked | Action::LinksRestored => Action::LinksLost,
+            // Only an earlier release's restoration has no confirmation of its own.
+            Action::LinksRestored if event.link_call.is_some() => {
+                self.since.get_or_insert(event.at);
+                return;
+            }
+            Action::Linked | Action::LinksRestored | Action::RestorationConfirmed => {
+                Action::LinksLost
+            }
             Action::Unlinked => Action::WithdrawalsLost,
             _ => return,
         };

@@ -8,13 +8,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use itertools::izip;
-use tamsin_client::shapes::{IDS_MAX, Timestamp};
+use tamsin_client::shapes::IDS_MAX;
 use tamsin_office::{Action, Event, Unwitnessed};
 use tamsin_protocol::trail::{FormerStay, TrailMark};
 use tamsin_protocol::{
-    Answer, ErasureOrder, Finding, Identifier, LinkAction, Pseudonym, Query, Tag,
+    Answer, ErasureOrder, Identifier, LinkAction, Pseudonym, Query, Tag, Vouched,
 };
 
 use super::lost_links::{LinkChanges, Lost};
@@ -24,6 +25,8 @@ use crate::problem::Result;
 
 /// A request is in the trail before it is in the ledger, so a mark may be ahead of it by a call's wait.
 const ON_ITS_WAY_MS: u64 = 10_000;
+
+const LOOK_AGAIN_EVERY: Duration = Duration::from_secs(3);
 
 /// Notes them in the trail, after each start and each recovery. This must succeed before a new mark
 /// replaces the one that the ledger has `witnessed`, which tells whether anybody need be looked up.
@@ -44,23 +47,24 @@ pub async fn note(app: &App, witnessed: TrailMark) -> Result<()> {
 }
 
 async fn compare(app: &App, witnessed: TrailMark) -> Result<()> {
-    let mut unwitnessed = app.office.beyond_mark(witnessed).await?;
-    let undeposited = app.deposits.lacked().await;
-    let mut calls = std::mem::take(&mut unwitnessed.link_calls);
-    calls.retain(|&id| undeposited.contains(id));
-    if witnessed.is_stale && !calls.is_empty() && app.site.is_recovered_whole().await? {
-        calls.clear();
-    }
+    let unwitnessed = app.office.beyond_mark(witnessed).await?;
+    let calls = lost_calls(app, &unwitnessed, witnessed).await?;
     let (withdrawals, changes) = lost_changes(app, &calls, witnessed).await?;
     let mut lost_links = Lost::default();
     // These go first, since the hubs follow no link until then.
     if unwitnessed.follows_restore {
         withdrawals.recall(app, &mut lost_links).await?;
     }
-    app.site
-        .with_rules(|rules| rules.set_links_to_show(false))
-        .await?;
-    look_for_listed_requests(app, witnessed).await?;
+    let_hubs_follow_links(app).await?;
+    let last_id = unwitnessed.after;
+    look_for_listed_requests(
+        app,
+        TrailMark {
+            last_id,
+            ..witnessed
+        },
+    )
+    .await?;
     let later = later_events(app, &unwitnessed).await?;
     let lost = unknown_to_ledger(app, later.erased.clone()).await?;
     // A call that a crash cut off is in no ledger either, so it takes some sign of a loss.
@@ -77,6 +81,56 @@ async fn compare(app: &App, witnessed: TrailMark) -> Result<()> {
     claim_restored(app, &later.held).await?;
     recall_links(app, &calls, &withdrawals, &mut lost_links).await?;
     changes.note_lost(app, lost_links).await
+}
+
+/// The part of a restored trail's comparison that a new request must wait for. It needs no keeper.
+pub async fn show_links_only(app: &App) -> Result<()> {
+    let witnessed = match app.site.ask(Query::TrailMark).await? {
+        Answer::TrailMark(mark) => mark,
+        other => return Err(other.into()),
+    };
+    let calls = lost_calls(app, &app.office.beyond_mark(witnessed).await?, witnessed).await?;
+    let (withdrawals, changes) = lost_changes(app, &calls, witnessed).await?;
+    let mut lost_links = Lost::default();
+    withdrawals.recall(app, &mut lost_links).await?;
+    let_hubs_follow_links(app).await?;
+    recall_links(app, &calls, &withdrawals, &mut lost_links).await?;
+    changes.note_lost(app, lost_links).await
+}
+
+async fn let_hubs_follow_links(app: &App) -> Result<()> {
+    Ok(app
+        .site
+        .with_rules(|rules| rules.set_links_to_show(false))
+        .await?)
+}
+
+/// Stops naming each lost request once the ledger has it again, as when its holder has restored it.
+pub async fn watch(app: App) {
+    loop {
+        tokio::time::sleep(LOOK_AGAIN_EVERY).await;
+        for some in app.office.lost_requests().chunks(IDS_MAX) {
+            let statuses = app.site.lookup(some.to_vec()).await.unwrap_or_default();
+            let found = statuses.into_iter().flatten();
+            app.office
+                .forget_lost_requests(found.map(|status| status.pseudonym));
+        }
+    }
+}
+
+/// The ids of the events whose changes to links the ledger may have lost.
+async fn lost_calls(
+    app: &App,
+    unwitnessed: &Unwitnessed,
+    witnessed: TrailMark,
+) -> Result<BTreeSet<i64>> {
+    let undeposited = app.deposits.lacked().await;
+    let mut calls = unwitnessed.link_calls.clone();
+    calls.retain(|&id| undeposited.contains(id));
+    if witnessed.is_stale && !calls.is_empty() && app.site.is_recovered_whole().await? {
+        calls.clear();
+    }
+    Ok(calls)
 }
 
 /// What the lost `calls` did, as far as no later call has undone it.
@@ -149,7 +203,7 @@ async fn name_lost_requests(app: &App, compared_id: i64, later: &LaterEvents) ->
 /// that link. Unless it is `claimed`, it may be somebody else's number, whose records would be dropped if it
 /// were asked for by name.
 async fn restore(app: &App, lost: &[Pseudonym], later: &LaterEvents) -> Result<()> {
-    let (mut linked, former_stays) = (later.linked.clone(), &later.former_stays);
+    let mut linked = later.linked.clone();
     for (named, _) in app.office.requests_within(&(0..u64::MAX)) {
         linked.remove(&named);
     }
@@ -157,10 +211,10 @@ async fn restore(app: &App, lost: &[Pseudonym], later: &LaterEvents) -> Result<(
         lost.iter().copied().partition(|id| linked.contains(id));
     let taken_along = BTreeSet::from_iter(taken_along);
     join_again(app, &asked, &taken_along, &later.erased_with).await?;
-    ask_again(app, &asked, &taken_along, former_stays, |_| true).await?;
+    ask_again(app, &asked, &taken_along, later, |_| true).await?;
     let unreached = unknown_to_ledger(app, taken_along).await?;
     let is_by_name = |id: Pseudonym| id.is_stay() || later.claimed.contains(&id);
-    ask_again(app, &unreached, &BTreeSet::new(), former_stays, is_by_name).await
+    ask_again(app, &unreached, &BTreeSet::new(), later, is_by_name).await
 }
 
 /// Links each identifier that was `taken_along`, and that a hospital holds, to the one that was `asked` for, if the
@@ -204,17 +258,18 @@ async fn join_again(
 
 /// Asks by name for the `held` patients whose erasures another site has restored first. That site may have known
 /// only that a link took the id along, so the ledger would treat it as a number that a clerk has mistyped.
-async fn claim_restored(app: &App, held: &BTreeMap<Pseudonym, Timestamp>) -> Result<()> {
-    for some in Vec::from_iter(held.keys().copied()).chunks(IDS_MAX) {
-        let statuses = app.site.lookup(some.to_vec()).await?.into_iter().flatten();
-        let restored = statuses.filter(|status| {
-            held[&status.pseudonym].0 != status.accepted_ms
-                && status.asker.erased_with.is_none()
-                && status.outcome != Some(Finding::Erased)
-                && status.asker.site != app.site.config().id
-        });
-        let ids = Vec::from_iter(restored.map(|status| status.pseudonym));
-        ask_again(app, &ids, &BTreeSet::new(), &BTreeMap::new(), |_| true).await?;
+async fn claim_restored(app: &App, held: &BTreeSet<Pseudonym>) -> Result<()> {
+    for some in Vec::from_iter(held.iter().copied()).chunks(IDS_MAX) {
+        let ids = match app.site.ask(Query::Unclaimed(some.to_vec())).await {
+            Ok(Answer::Unclaimed(ids)) => ids,
+            // A hub of the previous release has erased them all by name.
+            Err(tamsin_site::Error::NotFound) => break,
+            other => return Err(other?.into()),
+        };
+        ask_again(app, &ids, &BTreeSet::new(), &LaterEvents::default(), |_| {
+            true
+        })
+        .await?;
     }
     Ok(())
 }
@@ -224,10 +279,10 @@ async fn ask_again(
     app: &App,
     ids: &[Pseudonym],
     may_go_along: &BTreeSet<Pseudonym>,
-    former_stays: &BTreeMap<Pseudonym, Vec<FormerStay>>,
+    later: &LaterEvents,
     is_by_name: impl Fn(Pseudonym) -> bool,
 ) -> Result<()> {
-    for some in ids.chunks(IDS_MAX) {
+    for (some, vouchers) in &later.in_calls(ids) {
         let (previews, _) = match may_go_along.is_empty() {
             true => Default::default(),
             false => app.site.preview(some).await.unwrap_or_default(),
@@ -245,7 +300,7 @@ async fn ask_again(
             if is_by_name(id) {
                 order.reviewed = Some(reviewed);
             }
-            for &former in former_stays.get(&id).into_iter().flatten() {
+            for &former in later.former_stays.get(&id).into_iter().flatten() {
                 order.add_former_stay(former);
             }
             if let Some(first) = app.office.requests(id).first() {
@@ -254,7 +309,7 @@ async fn ask_again(
             orders.push(order);
         }
         app.site.note_unsearched(some).await?;
-        app.site.erase(orders, None).await?;
+        app.site.erase_with(orders, Some(vouchers), None).await?;
         let event = Event::anonymous(Action::ErasuresRestored).about(Vec::from_iter(restored));
         app.office.record(event).await?;
     }
@@ -265,8 +320,9 @@ async fn ask_again(
 #[derive(Default)]
 struct LaterEvents {
     erased: BTreeSet<Pseudonym>,
-    /// The whole patients among them who were held here, and when each erasure was accepted.
-    held: BTreeMap<Pseudonym, Timestamp>,
+    /// The whole patients among them who were held here.
+    held: BTreeSet<Pseudonym>,
+    vouchers: Vec<Vouched>,
     /// Those of them that a link took along.
     linked: BTreeSet<Pseudonym>,
     /// The identifier whose request took each of those along.
@@ -277,6 +333,30 @@ struct LaterEvents {
     listed: BTreeSet<Pseudonym>,
     /// Those who were held here or named in a link, and so are more than a number on a chart.
     claimed: BTreeSet<Pseudonym>,
+}
+
+impl LaterEvents {
+    /// Divides `ids` into parts, each of which fits one call together with its vouchers.
+    fn in_calls(&self, ids: &[Pseudonym]) -> Vec<(Vec<Pseudonym>, Vec<Vouched>)> {
+        let mut left = BTreeSet::from_iter(ids.iter().copied());
+        let (mut calls, mut room) = (Vec::<(Vec<_>, Vec<_>)>::new(), 0);
+        for vouched @ (_, line) in &self.vouchers {
+            let covered = Vec::from_iter(line.iter().filter_map(|id| left.take(id)));
+            if covered.is_empty() {
+                continue;
+            } else if line.len() > room {
+                calls.push(Default::default());
+                room = IDS_MAX;
+            }
+            room = room.saturating_sub(line.len());
+            let (some, vouchers) = calls.last_mut().expect("the first line finds no room");
+            some.extend(covered);
+            vouchers.push(vouched.clone());
+        }
+        let left = Vec::from_iter(left);
+        calls.extend(left.chunks(IDS_MAX).map(|some| (some.to_vec(), Vec::new())));
+        calls
+    }
 }
 
 async fn later_events(app: &App, unwitnessed: &Unwitnessed) -> Result<LaterEvents> {
@@ -294,9 +374,12 @@ async fn later_events(app: &App, unwitnessed: &Unwitnessed) -> Result<LaterEvent
                     .or_default()
                     .push(former);
             }
-            if let (Action::PatientsErased, Some(accepted)) = (event.action, event.since) {
+            if let Some(voucher) = event.voucher.clone() {
+                later.vouchers.push((voucher, event.pseudonyms.clone()));
+            }
+            if event.action == Action::PatientsErased {
                 let patients = event.pseudonyms.iter().filter(|id| !id.is_stay());
-                later.held.extend(patients.map(|&id| (id, accepted)));
+                later.held.extend(patients);
             }
             match event.action {
                 Action::PatientsErased | Action::RequestRecovered => {

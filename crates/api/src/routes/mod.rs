@@ -17,7 +17,7 @@ mod lineage;
 mod links;
 mod lists;
 mod lost_links;
-mod lost_requests;
+pub mod lost_requests;
 mod members;
 mod model;
 mod predict;

@@ -1,5 +1,8 @@
 //! Shows the ledger the changes to links that it has lost, and that the audit trail remembers. The hubs
 //! see to it that they lead to drafts.
+//!
+//! A call is in the trail before the ledger hears of it, and may have been refused. So it undoes an earlier
+//! call only where the trail has its confirmation. Anywhere else both are shown.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,6 +19,7 @@ use crate::problem::Result;
 const LINKS_AT_ONCE: usize = 10_000;
 
 type List = Vec<Identifier>;
+type Pair = (Pseudonym, Pseudonym);
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 struct Sender {
@@ -48,16 +52,34 @@ pub fn makes_links(event: &Event) -> bool {
             .is_some_and(|call| !call.has_charts)
 }
 
-fn pairs_in(list: &List) -> impl Iterator<Item = (Pseudonym, Pseudonym)> {
+fn pairs_in(list: &List) -> impl Iterator<Item = Pair> {
     list.iter().map(|id| id.pseudonym).tuple_combinations()
+}
+
+/// Whose links a pair is known to have lost.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Parting {
+    Unconfirmed,
+    OfLimitedSenders,
+    OfEverybody,
+}
+
+impl Sender {
+    /// What a withdrawal by this sender does, and the least that it takes to end its own links.
+    fn parting(&self) -> Parting {
+        match self.is_limited {
+            true => Parting::OfLimitedSenders,
+            false => Parting::OfEverybody,
+        }
+    }
 }
 
 /// What lost calls have taken back, and no later call has restored.
 #[derive(Default)]
 pub struct Withdrawals {
     lists: BTreeMap<Sender, BTreeSet<List>>,
-    /// The pairs whose last call took them back, whether or not that call is lost.
-    parted: BTreeSet<(Pseudonym, Pseudonym)>,
+    /// The pairs that were taken back after their last restoration was sent, whether or not that call is lost.
+    parted: BTreeMap<Pair, Parting>,
     /// The erased ends of cancelled drafts. No later call names those, so they are not noted as lost.
     erased_ends: BTreeSet<Pseudonym>,
     /// The lost versions of each chart. Only the hubs can tell which of them are outdated.
@@ -87,11 +109,18 @@ impl Withdrawals {
         let Some((sender, lists)) = call_in(event) else {
             return;
         };
-        let pairs = || lists.iter().flat_map(pairs_in);
-        match event.action {
-            Action::Unlinked | Action::DraftCancelled => self.parted.extend(pairs()),
-            Action::LinksRestored => pairs().for_each(|pair| _ = self.parted.remove(&pair)),
-            _ => {}
+        for pair in lists.iter().flat_map(pairs_in) {
+            match event.action {
+                Action::Unlinked => _ = self.parted.entry(pair).or_insert(Parting::Unconfirmed),
+                Action::WithdrawalConfirmed => {
+                    let known = self.parted.entry(pair);
+                    known.and_modify(|known| *known = sender.parting().max(*known));
+                }
+                // The ledger refuses a cancellation only if the draft has been decided already.
+                Action::DraftCancelled => _ = self.parted.insert(pair, Parting::OfEverybody),
+                Action::LinksRestored => _ = self.parted.remove(&pair),
+                _ => {}
+            }
         }
         match event.action {
             Action::Unlinked if is_lost => self.lists.entry(sender).or_default().extend(lists),
@@ -101,15 +130,29 @@ impl Withdrawals {
                 self.erased_ends.extend(erased);
                 self.lists.entry(sender).or_default().extend(lists);
             }
-            Action::LinksRestored => {
+            Action::RestorationConfirmed => {
+                // A withdrawal may have been sent between the restoration and its confirmation.
+                let stands = |list: &&List| !pairs_in(list).any(|it| self.parted.contains_key(&it));
                 for (withdrawer, withdrawn) in &mut self.lists {
                     if !sender.is_limited || *withdrawer == sender {
-                        lists.iter().for_each(|list| _ = withdrawn.remove(list));
+                        for list in lists.iter().filter(stands) {
+                            withdrawn.remove(list);
+                        }
                     }
                 }
             }
             _ => {}
         }
+    }
+
+    /// The sender's `list`, or else those of its pairs that are not known to be taken back.
+    fn left_of(&self, sender: &Sender, list: List) -> Vec<List> {
+        let stands = |pair: Pair| self.parted.get(&pair) < Some(&sender.parting());
+        if pairs_in(&list).all(stands) {
+            return vec![list];
+        }
+        let pairs = list.into_iter().combinations(2);
+        pairs.filter(|pair| pairs_in(pair).all(stands)).collect()
     }
 
     pub async fn recall(&self, app: &App, lost: &mut Lost) -> Result<()> {
@@ -133,7 +176,7 @@ pub async fn recall_links(
     withdrawals: &Withdrawals,
     lost: &mut Lost,
 ) -> Result<()> {
-    let (mut sent, mut next) = (BTreeSet::new(), calls.first());
+    let (mut sent, mut next) = (BTreeMap::<_, BTreeSet<List>>::new(), calls.first());
     while let Some(first) = next {
         let page = app.office.page(first - 1, 0..u64::MAX).await?;
         let mut alike = BTreeMap::<_, Vec<Vec<List>>>::new();
@@ -142,21 +185,17 @@ pub async fn recall_links(
             let Some((sender, lists)) = due.and_then(call_in) else {
                 continue;
             };
-            let restores = |list: &List| {
-                event.action == Action::LinksRestored
-                    && !pairs_in(list).any(|pair| withdrawals.parted.contains(&pair))
-            };
-            let lists = lists.into_iter().map(|list| (restores(&list), list));
-            for (restores, lists) in lists.filter(|list| !sent.contains(list)).into_group_map() {
-                alike
-                    .entry((restores, sender.clone()))
-                    .or_default()
-                    .push(lists);
-            }
+            let restores = event.action == Action::LinksRestored;
+            let left = lists
+                .into_iter()
+                .flat_map(|list| withdrawals.left_of(&sender, list));
+            let alike_sent = sent.entry((restores, sender.clone())).or_default();
+            let lists = left.filter(|list| !alike_sent.contains(list)).collect();
+            alike.entry((restores, sender)).or_default().push(lists);
         }
         for ((restores, sender), calls) in alike {
             let taken = send_calls(app, &sender, restores, &calls, lost).await?;
-            sent.extend(taken.into_iter().map(|list| (restores, list)));
+            sent.entry((restores, sender)).or_default().extend(taken);
         }
         next = page.last_id.and_then(|id| calls.range(id + 1..).next());
     }

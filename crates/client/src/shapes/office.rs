@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use tamsin_protocol::Pseudonym;
 use tamsin_protocol::trail::{FormerStay, TrailMark};
+use tamsin_protocol::{Pseudonym, Voucher};
 use utoipa::ToSchema;
 
 use super::{LinkCall, Timestamp};
@@ -266,6 +266,10 @@ pub enum Action {
     BatchWithdrawn,
     /// A load showed that stays are stored under two patients. Their ids follow each other in pairs.
     StaysDuplicated,
+    /// The ledger accepted a withdrawal of these identifiers' links.
+    WithdrawalConfirmed,
+    /// The ledger accepted a restoration of these identifiers' links. Rows that it skipped are left out.
+    RestorationConfirmed,
 }
 
 impl fmt::Display for Action {
@@ -333,6 +337,14 @@ pub struct Event {
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     #[schema(ignore, value_type = Object)]
     pub erased_with: BTreeMap<Pseudonym, Pseudonym>,
+    /// For erasures that were read from the ledger, the hubs' word on their request. No reply has this either.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(ignore, value_type = Option<Object>)]
+    pub voucher: Option<Voucher>,
+    /// For a list's draft, the real numbers of which it names only rewritten ones. No reply has this either.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(ignore, value_type = Vec<String>)]
+    pub unmeant: Vec<Pseudonym>,
     /// More, in words.
     pub detail: Option<String>,
     /// The patients, by the ids that their erasures have or would have.
@@ -394,6 +406,8 @@ impl Event {
             witnessed: None,
             erased_with: BTreeMap::new(),
             former_stays: Vec::new(),
+            voucher: None,
+            unmeant: Vec::new(),
             asked_at_site: None,
             since: None,
             detail: None,

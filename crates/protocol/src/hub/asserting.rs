@@ -116,11 +116,11 @@ impl<'a> EntryBuilder<'a> {
         let chart = assertion.chart.identifier.pseudonym;
         let hospital = self.state.governance().original(sender.author.site);
         let mut earlier = self.said_by(attempt, sender, chart);
-        let Some(assertion) = &admit(assertion, &earlier) else {
+        let is_erased = self.is_erased(chart);
+        let Some(assertion) = &admit(assertion, &earlier, is_erased) else {
             return Ok(None);
         };
         let mut gained = Vec::new();
-        let is_erased = self.is_erased(chart);
         let last_traits = earlier
             .get(&chart)
             .map(|own| own.traits)
@@ -138,6 +138,13 @@ impl<'a> EntryBuilder<'a> {
             && last_traits.stated() == 0
             && assertion.chart.traits.stated() != 0
             && !self.is_unclaimed(chart);
+        let stated = assertion.chart.traits;
+        let adds_unconfirmed_traits = is_erased
+            && last_traits.stated() != 0
+            && stated.stated() & !last_traits.stated() != 0
+            && !self
+                .state
+                .has_birth_of_erased(&attempt.graph, chart, [stated]);
         let mut note = |attempt: &mut Attempt, number, before: Option<Evidence>, new: Evidence| {
             // A feed that repeats what an admin has said takes nothing from its weight.
             let is_repeat = before.is_some_and(|before| {
@@ -169,6 +176,9 @@ impl<'a> EntryBuilder<'a> {
             let is_stating = number == chart && states_first_traits;
             let traits =
                 match is_erased && (known.stated() != 0 || !(is_carried_word_due || is_stating)) {
+                    true if number == chart && adds_unconfirmed_traits => {
+                        traits_after_erasure(chart, known, asserted.traits).in_doubt(chart)
+                    }
                     true => traits_after_erasure(chart, known, asserted.traits),
                     false if is_stating => self.first_traits(attempt, asserted, is_anothers),
                     false => asserted.traits,
@@ -258,14 +268,12 @@ impl<'a> EntryBuilder<'a> {
     /// the erased patient's, they count as disputed, so that they never confirm who was erased.
     fn first_traits(&self, attempt: &Attempt, chart: &Asserted, is_anothers: bool) -> Traits {
         let (id, graph) = (chart.identifier.pseudonym, &attempt.graph);
-        let disputed = Some(Traits::disputed(id));
-        let Traits([sex, year, month, day, _birth_order]) = chart.traits;
         if is_anothers {
-            Traits([disputed; 5])
+            Traits([Some(Traits::disputed(id)); 5])
         } else if self.state.has_birth_of_erased(graph, id, [chart.traits]) {
             chart.traits
         } else {
-            Traits([sex, year, month, day, disputed])
+            chart.traits.in_doubt(id)
         }
     }
 

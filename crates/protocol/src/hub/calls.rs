@@ -11,7 +11,7 @@ use crate::runs::RunNews;
 use crate::trail::Deposit;
 use crate::{
     CARRIERS_MAX, Call, CallId, Commitment, Endorsement, ErasureOrder, Event, Pseudonym, Query,
-    Reply, RosterStatus, SiteId, Wanted,
+    Reply, RosterStatus, SiteId, Vouched, Wanted,
 };
 
 /// The most patients, or links, in one call.
@@ -47,15 +47,9 @@ impl EntryBuilder<'_> {
                 Err(Reply::held_back())
             }
             Call::Query(query) => return DeferredReply::Answer(id, query),
-            Call::Erase(orders) => {
-                let orders = self.first_step_of(&orders);
-                match self.erase(quotas, site, orders) {
-                    Ok(()) => {
-                        let asked = orders.iter().map(|order| order.pseudonym);
-                        return DeferredReply::Statuses(id, asked.collect());
-                    }
-                    refused => refused,
-                }
+            Call::Erase(orders) => return self.take_orders(quotas, site, id, &orders, None),
+            Call::EraseAgain(orders, vouchers) => {
+                return self.take_orders(quotas, site, id, &orders, Some(&vouchers));
             }
             Call::Link(change) => match self.change_links(quotas, site, &change) {
                 Ok(reply) => return DeferredReply::Linked(id, reply),
@@ -151,6 +145,22 @@ impl EntryBuilder<'_> {
         match outcome {
             Ok(()) if awaits_keepers => DeferredReply::OnceKept(id),
             Ok(()) => DeferredReply::Reply(id, Reply::Done),
+            Err(refusal) => DeferredReply::Reply(id, refusal),
+        }
+    }
+
+    fn take_orders(
+        &mut self,
+        quotas: &mut Quotas,
+        site: SiteId,
+        id: CallId,
+        orders: &[ErasureOrder],
+        vouchers: Option<&[Vouched]>,
+    ) -> DeferredReply {
+        let orders = self.first_step_of(orders);
+        let asked = orders.iter().map(|order| order.pseudonym);
+        match self.erase(quotas, site, orders, vouchers) {
+            Ok(()) => DeferredReply::Statuses(id, asked.collect()),
             Err(refusal) => DeferredReply::Reply(id, refusal),
         }
     }
@@ -452,6 +462,11 @@ impl Call {
                 | Query::FormerHolders(pseudonyms)
                 | Query::Unclaimed(pseudonyms),
             ) => pseudonyms.len(),
+            Self::EraseAgain(orders, vouchers) => {
+                let vouched: usize = vouchers.iter().map(|(_, ids)| ids.len().max(1)).sum();
+                vouched.max(orders.iter().map(ErasureOrder::identifiers).sum())
+            }
+            Self::Query(Query::Vouchers(lines)) => lines.iter().map(|ids| ids.len().max(1)).sum(),
             Self::Query(Query::Withdrawn(pairs)) => 2 * pairs.len(),
             Self::Link(change) => change.links(),
             Self::Confirm(seals) | Self::RestoreSeals(seals) => seals.len(),

@@ -11,7 +11,11 @@ use crate::{Asserted, Assertion, Evidence, Pseudonym, Relation, Traits};
 
 /// What counts of `new`, given what its hospital has said `earlier` of each of the chart's identifiers.
 /// Nothing if it is outdated.
-pub(super) fn admit(new: &Assertion, earlier: &BTreeMap<Pseudonym, Evidence>) -> Option<Assertion> {
+pub(super) fn admit(
+    new: &Assertion,
+    earlier: &BTreeMap<Pseudonym, Evidence>,
+    is_erased: bool,
+) -> Option<Assertion> {
     let (mut admitted, chart) = (new.clone(), new.chart.identifier.pseudonym);
     let may_be_newer = |own: &&Evidence| own.updated_s.is_some() && own.updated_s >= new.updated_s;
     let Some(known) = earlier.get(&chart).filter(may_be_newer) else {
@@ -28,7 +32,7 @@ pub(super) fn admit(new: &Assertion, earlier: &BTreeMap<Pseudonym, Evidence>) ->
     admitted.updated_s = known.updated_s;
     for asserted in std::iter::once(&mut admitted.chart).chain(&mut admitted.others) {
         let before = earlier.get(&asserted.identifier.pseudonym);
-        keep_traits(asserted, before, new, known);
+        keep_traits(asserted, before, new, known, is_erased);
     }
     Some(admitted)
 }
@@ -40,6 +44,7 @@ fn keep_traits(
     before: Option<&Evidence>,
     new: &Assertion,
     known_chart: &Evidence,
+    is_erased: bool,
 ) {
     let disputed = Traits::disputed(new.chart.identifier.pseudonym);
     // An earlier release took a placeholder for a date. The same version now comes without it.
@@ -48,6 +53,8 @@ fn keep_traits(
         let kept = before.and_then(|before| before.traits.0[place]);
         match (known_chart.traits.0[place], new.chart.traits.0[place]) {
             (Some(_), None) if is_same_version && place == Traits::YEAR => *tag = Some(disputed),
+            // The id may be somebody else's by now, who must not get the erased patient's date of birth.
+            (Some(_), None) if is_erased => {}
             (Some(_), None) => *tag = kept.or(Some(disputed)),
             (Some(known), Some(new)) if known != new => *tag = Some(disputed),
             _ => {}

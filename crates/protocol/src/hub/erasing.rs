@@ -10,7 +10,7 @@ use super::recovery::{HeldBack, may_follow_links};
 use crate::state::{Crossing, Effort, Graph, ends};
 use crate::{
     Author, ErasureOrder, ErasureRequest, Event, LinkRefusal, LogIndex, Origin, PairRemark,
-    PatientLink, Position, Pseudonym, Reply, SiteId, Vocabulary,
+    PatientLink, Position, Pseudonym, Reply, SiteId, Vocabulary, Vouched,
 };
 
 /// One entry erases about this many identifiers at most, and its persons list about as many, which
@@ -122,12 +122,14 @@ impl EntryBuilder<'_> {
         erased.max(self.listed + batch.listed) >= IDENTIFIERS_MAX
     }
 
-    /// Carries out all the orders, or none if one approves a draft that has been cancelled.
+    /// Carries out all the orders, or none if one approves a draft that has been cancelled. If the ledger
+    /// has lost them, they come with `vouchers`. One that those cover keeps its time, its hospital and its asker.
     pub(super) fn erase(
         &mut self,
         quotas: &mut Quotas,
         site: SiteId,
         orders: &[ErasureOrder],
+        vouchers: Option<&[Vouched]>,
     ) -> Outcome {
         let is_overtaken = |order: &ErasureOrder| {
             let approved = order.approves.as_deref();
@@ -144,7 +146,10 @@ impl EntryBuilder<'_> {
             return Err(Reply::Forbidden(reason.into()));
         }
         let is_linked = |id| !self.is_erased(id) && !self.links.is_alone(id);
-        self.await_trails(|| orders.iter().any(|order| is_linked(order.pseudonym)))?;
+        // A site that asks again follows links only to those whom the lost ledger had erased.
+        self.await_trails(|| {
+            vouchers.is_none() && orders.iter().any(|order| is_linked(order.pseudonym))
+        })?;
         let may_follow = may_follow_links(self.state);
         // A review cannot be carried out later, because the ledger does not keep what was shown.
         let rests_on_links = |order: &ErasureOrder| {
@@ -161,15 +166,23 @@ impl EntryBuilder<'_> {
         let asked = asked.filter(|&id| !self.links.is_alone(id));
         self.hold_bridges(asked.filter(|&id| !self.is_erased(id)).collect_vec());
         let position = self.next_position();
+        let membership = self.state.governance().membership();
+        let read = |vouched| self.receipt_key.read_voucher(membership, vouched);
+        let acceptances: HashMap<_, _> = vouchers.into_iter().flatten().flat_map(read).collect();
         let (mut batch, mut outcome) = (Batch::default(), Ok(()));
         let (mut remarks, mut named_again) = (Vec::new(), Vec::new());
         let (mut requested, mut contested) = (Vec::new(), Vec::new());
         let (events_before, links_before) = (self.events.len(), self.links.clone());
         for order in orders {
+            let first = acceptances.get(&order.pseudonym);
+            let accepted_ms = first.map_or(self.wall_ms, |first| first.accepted_ms);
+            // A stay is held by the site that its request names.
+            let of_patient = first.filter(|_| !order.pseudonym.is_stay());
             let mut request = ErasureRequest {
+                asked_at: of_patient.map(|first| first.asked_at),
                 position,
                 reviewed: order.reviewed.is_some(),
-                ..ErasureRequest::new(order.pseudonym, self.wall_ms)
+                ..ErasureRequest::new(order.pseudonym, accepted_ms)
             };
             match self.request_for(&batch, order.pseudonym) {
                 Some(_) if order.is_unasked() => {}
@@ -197,8 +210,9 @@ impl EntryBuilder<'_> {
                     let index = batch.requests.len();
                     // See `State::stay_and_aliases`.
                     request.reviewed &= !self.has_alias(&batch, order, true);
+                    let requester = first.and_then(|first| first.requester);
                     let origin = Origin {
-                        requester: order.requester,
+                        requester: requester.unwrap_or(order.requester),
                         erased_with: None,
                     };
                     // An id under which records lie is their patient's, and its erasure must be listed.

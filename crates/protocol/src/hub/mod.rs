@@ -166,6 +166,12 @@ impl Hub {
         &self.state
     }
 
+    /// The answer to [`Query::Vouchers`](crate::Query::Vouchers).
+    pub fn vouchers(&self, site: SiteId, lines: &[Vec<crate::Pseudonym>]) -> crate::Answer {
+        let voucher = |line: &Vec<_>| self.state.voucher(self.settings.receipt_key, site, line);
+        crate::Answer::Vouchers(lines.iter().map(voucher).collect())
+    }
+
     /// Whether this hub believes that it leads.
     pub fn is_leading(&self) -> bool {
         matches!(self.role, Role::Leading(_))

@@ -9,7 +9,7 @@ use itertools::Itertools;
 use super::entry_builder::{EntryBuilder, LinkReply};
 use super::limited_linking::Sender;
 use super::quota::{Purpose, Quotas};
-use crate::state::{KEEPERS_MAX, ends};
+use crate::state::{KEEPERS_MAX, Pair, ends};
 use crate::{
     Identifier, LinkRefusal, LinkState, ListMark, PairRemark, RecalledChart, Relation, Remark,
     Reply, SiteId,
@@ -27,6 +27,12 @@ impl EntryBuilder<'_> {
         }
     }
 
+    /// Whether the ledger was recovered since the last mark of the site's trail.
+    fn has_stale_mark(&self, site: SiteId) -> bool {
+        let member = self.state.member(site);
+        member.is_some_and(|member| member.trail.is_stale)
+    }
+
     /// Whether a recovery since the last mark of the site's trail has heard enough whole disks to bring back
     /// all that was confirmed. Where the two disagree, the trail is then out of date, or has a refused call.
     pub(super) fn has_recovered_all_for(&self, site: SiteId) -> bool {
@@ -34,9 +40,7 @@ impl EntryBuilder<'_> {
         let members = || state.governance().membership().present();
         let cannot_tell =
             |&site: &SiteId| !state.knows_roster(site) || state.had_unknown_loss_in_recovery(site);
-        state
-            .member(site)
-            .is_some_and(|member| member.trail.is_stale)
+        self.has_stale_mark(site)
             && state.guards().given_up.is_empty()
             && 2 * members().filter(cannot_tell).count() < members().take(KEEPERS_MAX).count()
     }
@@ -50,6 +54,7 @@ impl EntryBuilder<'_> {
         lists: &[Vec<Identifier>],
     ) -> Result<LinkReply, Reply> {
         let (mut attempt, mut reply) = (self.attempt(), LinkReply::default());
+        let follows_recovery = self.has_stale_mark(sender.author.site);
         for (row, list) in lists.iter().enumerate() {
             for link in self.links_in(list, sender.author) {
                 let (ends, position) = (link.ends, link.position);
@@ -57,16 +62,23 @@ impl EntryBuilder<'_> {
                     continue;
                 }
                 let pair = attempt.graph.pair(ends).without_question();
+                let lists = || pair.standing().filter(|word| !word.is_suggestion());
+                // With no other list left, the sender must not bring the link back in a new one.
+                let closes_pair = lists().all(|word| self.may_cancel(sender, &word));
                 // The link may be lost too, and its feed will then send it again.
-                let unknown = pair.words().is_empty().then_some(link);
+                let is_unknown = pair.words().iter().all(|word| word.is_suggestion());
                 let standing = pair.standing().filter(|word| self.may_cancel(sender, word));
-                for word in standing.chain(unknown) {
+                for word in standing.chain(is_unknown.then_some(link)) {
                     if !pair.may_be_retracted(&word) {
-                        let list = sender.is_limited.then_some(word.list.hash);
+                        let list = (!closes_pair).then_some(word.list.hash);
                         let remark = Remark::RetractedInDoubt { list, position };
                         attempt.note(PairRemark { ends, remark });
                     }
                     reply.asserted.push(ends);
+                    reply.still_linked.push(row);
+                }
+                // It may have overruled a restoration that another site is about to name as lost.
+                if !sender.is_limited && !follows_recovery {
                     reply.still_linked.push(row);
                 }
             }
@@ -139,7 +151,16 @@ impl EntryBuilder<'_> {
         Ok(reply)
     }
 
-    /// Makes those links of which the ledger knows nothing, as late ones. If the call `restores` links, it
+    /// Whether a list stands on `pair` that nobody can take back who could not take back the sender's.
+    fn has_lasting_word_for(&self, sender: Sender, pair: &Pair) -> bool {
+        let is_ours = |site| self.state.is_same_hospital(site, sender.author.site);
+        let mut lists = pair.standing().filter(|word| !word.is_suggestion());
+        lists.any(|word| {
+            !pair.is_limited(&word) || sender.is_limited && pair.senders(word).any(is_ours)
+        })
+    }
+
+    /// Makes those links that the ledger lacks, as late ones. If the call `restores` links, it
     /// also brings back the withdrawn ones, as contested. The reply's `still_linked` has their lists.
     pub(super) fn recall_links(
         &mut self,
@@ -154,22 +175,28 @@ impl EntryBuilder<'_> {
             let pairs = links.iter().map(|link| attempt.graph.pair(link.ends));
             let pairs = pairs.map(|pair| pair.without_question()).collect_vec();
             let restores = restores && pairs.iter().all(|pair| self.may_restore(sender, pair));
+            // A mere doubt keeps no link out, or one trail's withdrawal would hide another sender's link.
+            let has_retraction = |pair: &Pair| pair.words().iter().any(|word| !word.holds());
             let mut named = std::iter::zip(&links, &pairs);
-            if !restores && named.any(|(link, pair)| self.bars(sender, pair, *link)) {
+            if !restores
+                && named.any(|(link, pair)| has_retraction(pair) && self.bars(sender, pair, *link))
+                && !self.is_barred_only_by_other_feeds(sender, &links, &pairs)
+            {
                 continue;
             }
             for (mut link, pair) in std::iter::zip(links, pairs) {
                 let is_spent = link.ends.iter().all(|&end| self.is_erased(end));
-                let is_unknown = pair.words().iter().all(|word| word.is_suggestion());
-                let is_withdrawn = restores && !is_unknown && pair.standing().next().is_none();
-                if !is_spent && (is_unknown || is_withdrawn) {
+                let stands = pair.standing().next().is_some();
+                let is_withdrawn = restores && has_retraction(&pair) && !stands;
+                let is_contested = stands && pair.standing().all(|it| pair.may_be_retracted(&it));
+                if !is_spent && !self.has_lasting_word_for(sender, &pair) {
                     // Under its own hash, the list would count as a repeat when it is sent again.
                     (link.late, link.list.hash) = (true, link.list.hash_for(sender.author.site));
                     if is_withdrawn {
                         link.state = LinkState::Restored;
                     }
                     attempt.say_for(sender, link);
-                    if is_withdrawn {
+                    if is_withdrawn || is_contested {
                         // The withdrawal may be the later word, so no plain repeat of the link may overrule it.
                         let (ends, list, position) = (link.ends, None, link.position);
                         let remark = Remark::RetractedInDoubt { list, position };

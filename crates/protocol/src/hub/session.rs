@@ -172,7 +172,7 @@ impl Calls {
 
     pub(super) fn has_erasure(&self) -> bool {
         let mut calls = self.queue.iter();
-        calls.any(|(_, call, _)| matches!(call, Call::Erase(_)))
+        calls.any(|(_, call, _)| matches!(call, Call::Erase(_) | Call::EraseAgain(..)))
     }
 
     pub(super) fn are_all_queries(&self) -> bool {

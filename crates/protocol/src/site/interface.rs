@@ -91,6 +91,8 @@ pub enum ClientRequest {
     NoteRuns(RunNews),
     /// See [`Call::NoteUnsearched`](crate::Call::NoteUnsearched).
     NoteUnsearched,
+    /// Erases patients whose requests the ledger has lost, with the vouchers that the audit trail has for them.
+    EraseAgain(Vec<ErasureOrder>, Vec<crate::Vouched>),
 }
 
 impl ClientRequest {

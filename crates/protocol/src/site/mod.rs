@@ -561,6 +561,11 @@ impl Site {
         self.core.memory.has_unknown_loss
     }
 
+    /// Whether the hub that last greeted the site says [when each draft began to wait](crate::WaitingLink::since_ms).
+    pub fn hub_dates_drafts(&self) -> bool {
+        self.core.wire_format > WireFormat::PREVIOUS
+    }
+
     /// See [`Memory::may_have_forgotten`].
     pub fn may_have_forgotten(&self) -> bool {
         self.core.memory.may_have_forgotten

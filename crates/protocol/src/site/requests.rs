@@ -29,7 +29,14 @@ impl Session {
                     }
                     (id, Call::Confirm(core.holdings.confirm(holdings)))
                 }
-                ClientRequest::Erase(orders) => (id, Call::Erase(orders.clone())),
+                ClientRequest::EraseAgain(orders, vouchers)
+                    if core.wire_format > crate::WireFormat::PREVIOUS =>
+                {
+                    (id, Call::EraseAgain(orders.clone(), vouchers.clone()))
+                }
+                ClientRequest::Erase(orders) | ClientRequest::EraseAgain(orders, _) => {
+                    (id, Call::Erase(orders.clone()))
+                }
                 ClientRequest::Link(change) => {
                     let call = Call::Link(change.clone());
                     change.first_sent_at.get_or_insert(known_size);
@@ -151,7 +158,7 @@ impl Session {
         ) {
             // It may rest on holdings that were refused. The next session sends it again.
             (Some(ClientRequest::Confirm(_)), _) if self.ends_at.is_some() => return,
-            (Some(ClientRequest::Erase(_)), Reply::Accepted(_))
+            (Some(ClientRequest::Erase(_) | ClientRequest::EraseAgain(..)), Reply::Accepted(_))
             | (Some(ClientRequest::Link(_)), Reply::Linked(_))
             | (Some(ClientRequest::Confirm(_) | ClientRequest::Reconfigure(_)), Reply::Done)
             | (Some(ClientRequest::ReconfigureIf(..)), Reply::Done)

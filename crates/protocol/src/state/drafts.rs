@@ -64,7 +64,7 @@ impl State {
         Some(WaitingLink {
             link,
             erased,
-            accepted_ms: erasure.accepted_ms,
+            since_ms: erasure.accepted_ms,
             asked_at: erasure.asked_at,
             requester: erasure.requester,
         })
@@ -218,6 +218,15 @@ impl State {
         let sites = sites.filter(|&whose| whose == site || !self.belongs(whose));
         let links = self.filed_at(sites, start);
         links.take(DRAFT_PAGE_LINKS).collect()
+    }
+
+    /// Dates each of `links` by its word. A draft's id would not do, since a draft may get a new one.
+    pub fn dated(&self, mut links: Vec<WaitingLink>, wall_ms: u64) -> Vec<WaitingLink> {
+        for each in &mut links {
+            let word = self.links.pair(each.link.ends).list_of(&each.link);
+            each.date(word.unwrap_or(each.link).position, wall_ms);
+        }
+        links
     }
 
     /// The links that cancelling a draft takes back: those that wait, and the others that the same

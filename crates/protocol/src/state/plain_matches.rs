@@ -3,7 +3,7 @@
 //! Only four things may, and only if the erased identifier [is surely its patient's](super::unclaimed):
 //!
 //! 1. a link, unless its erased end [may be reused](super::reused_ids), or is a number that nobody asked
-//!    for and that a spared chart carries;
+//!    for and that a spared chart carries, or a withdrawal of unknown order may be the last word on it;
 //! 2. a further chart that the erasure would have taken, had that chart come first;
 //! 3. an erased chart's merge with another patient of its own hospital;
 //! 4. an erased chart's new number, if no records, link or other chart hang on it.
@@ -31,7 +31,9 @@ impl State {
         }
         match waiting.link.state {
             LinkState::Made | LinkState::Restored => {
-                !self.may_be_reused(&graph, erased)
+                let pair = graph.pair(waiting.link.ends);
+                pair.retractions_in_doubt(waiting.link.list.hash) == 0
+                    && !self.may_be_reused(&graph, erased)
                     && (self.was_asked_for(&graph, erased)
                         || self.kept_carriers(&graph, erased).is_empty())
             }

@@ -1,9 +1,12 @@
 //! Finding the erasures that a site's audit trail should show.
 
+use itertools::Itertools;
+
 use super::timeline::as_of;
 use super::{Erasure, State};
 use crate::trail::{DamagedDeposit, TrailItem, TrailPage, TrailPlace};
-use crate::{LogIndex, Pseudonym, SiteId};
+use crate::voucher::Acceptance;
+use crate::{LogIndex, Pseudonym, ReceiptKey, SiteId, Voucher};
 
 /// One page covers this many erasures, all of which may concern the site.
 const SEARCHED_MAX: usize = 5000;
@@ -30,6 +33,29 @@ impl State {
             age_ms: wall_ms.saturating_sub(self.time_ms(found)?),
             may_have_requests,
         })
+    }
+
+    /// The voucher for a line of the trail of `site`, if that site took or held each of these erasures.
+    pub(crate) fn voucher(
+        &self,
+        key: ReceiptKey,
+        site: SiteId,
+        line: &[Pseudonym],
+    ) -> Option<Voucher> {
+        let acceptance = |&id: &Pseudonym| {
+            let erased = self.erasures.locate(id)?;
+            let erasure = self.erasures.at(erased);
+            let is_concerned = erasure.asked_at == site || self.holders_of(erased).contains(&site);
+            is_concerned.then_some(Acceptance {
+                accepted_ms: erasure.accepted_ms,
+                asked_at: erasure.asked_at,
+                requester: erasure.requester,
+            })
+        };
+        let all: Vec<_> = line.iter().map(acceptance).collect::<Option<_>>()?;
+        let runs = all.into_iter().dedup_with_count();
+        let runs = runs.map(|(count, run)| (count as u32, run)).collect();
+        Some(key.vouch(self.governance().membership(), line, runs))
     }
 
     fn aliases_at_predecessors(&self, stay: TrailItem) -> impl Iterator<Item = TrailItem> {

@@ -114,12 +114,20 @@ fn a_draft_that_got_an_approved_ones_id_under_the_first_vocabulary_is_renamed() 
     let [approved, other] = [20, 30].map(|chart| script.draft_of(chart).position);
     script.approve_draft_of(20);
     assert_eq!(script.draft_of(21).position, approved);
+    script.pass(2_000, &[1, 2, 3]);
+    let since_ms = |script: &Script| {
+        let (state, id) = (script.hub.state(), script.draft_of(21).position);
+        state.dated(state.draft(id), id.time_ms())[0].since_ms
+    };
+    let began_ms = since_ms(&script);
 
     script.hub.set_vocabularies(&[Vocabulary::NEWEST]);
     script.pass(1_000, &[1, 2, 3]);
     assert_eq!(script.hub.state().draft(approved), []);
     assert_eq!(script.fates()[1], [21, 30]);
     assert_eq!(script.draft_of(30).position, other);
+    assert!(script.draft_of(21).position.time_ms() > began_ms);
+    assert_eq!(since_ms(&script), began_ms);
 }
 
 #[test]

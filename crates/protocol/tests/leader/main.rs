@@ -68,3 +68,4 @@ mod unreported_losses;
 mod unsearched;
 mod unsourced_links;
 mod vocabulary;
+mod vouchers;

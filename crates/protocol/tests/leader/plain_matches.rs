@@ -3,6 +3,7 @@
 use std::iter::zip;
 
 use tamsin_protocol::Relation::{Merged, Number};
+use tamsin_protocol::Tag;
 
 use crate::charts::{UNSTATED, assertion, id, with_charts};
 use crate::links::{add, linked};
@@ -58,6 +59,36 @@ fn a_link_needs_an_officer_once_its_erased_id_has_a_chart_that_may_be_anothers()
             let reply = linked(script.call(1, add(&[&[id(10), id(20)]])));
             assert_eq!((reply.waiting.len(), reply.doubtful.len()), drafts);
         }
+    }
+}
+
+#[test]
+fn a_link_needs_an_officer_once_an_erased_chart_with_only_a_sex_has_gained_a_date() {
+    let with_sex = |born| {
+        let mut chart = assertion(10, born, &[], Number);
+        chart.chart.traits.0[0] = Some(Tag([1; 6]));
+        chart
+    };
+    for (born, drafts) in [(UNSTATED, PLAIN), (50, DOUBTFUL)] {
+        let mut script = with_charts(&[(20, 50, &[])]);
+        script.send_chart(with_sex(UNSTATED), false);
+        script.check_erasing(10, &[10], &[]);
+        for born in [born, born, UNSTATED] {
+            script.send_chart(with_sex(born), false);
+        }
+        let reply = linked(script.call(1, add(&[&[id(10), id(20)]])));
+        assert_eq!((reply.waiting.len(), reply.doubtful.len()), drafts);
+    }
+}
+
+#[test]
+fn an_undated_chart_does_not_borrow_the_erased_patients_date_of_birth_for_its_merge() {
+    for (born, drafts) in [(90, PLAIN), (UNSTATED, DOUBTFUL)] {
+        let mut script = with_charts(&[(10, 90, &[]), (11, UNSTATED, &[])]);
+        script.version(1, 1, assertion(10, 90, &[], Number));
+        script.check_erasing(10, &[10], &[]);
+        let reply = script.send_chart(assertion(10, born, &[11], Merged), false);
+        assert_eq!((reply.waiting.len(), reply.doubtful.len()), drafts);
     }
 }
 

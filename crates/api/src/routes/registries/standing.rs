@@ -63,7 +63,7 @@ pub async fn request_lost_departures(app: &App, witnessed: TrailMark) -> Result<
         };
         for lost in of(app, &patients).await?.unerased.chunks(IDS_MAX) {
             app.site
-                .erase(lost.iter().map(order).collect(), None)
+                .erase_with(lost.iter().map(order).collect(), Some(&[]), None)
                 .await?;
         }
     }

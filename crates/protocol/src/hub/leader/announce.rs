@@ -297,13 +297,17 @@ impl LeaderState {
             DeferredReply::Linked(id, reply) => {
                 let report = match reply.withdraws {
                     true => Report::Withdrawal,
-                    false if reply.is_recalled => Report::Request,
                     false => Report::Link,
                 };
+                let is_recalled = reply.is_recalled;
                 let (subjects, linked) = conclude_linking(state, site, reply);
                 self.tell_receipts(state, outputs, site, subjects);
                 let reply = ToSite::Reply(id, Reply::Linked(Box::new(linked)));
-                return self.confirm(state, outputs, now, site, report, reply);
+                if !is_recalled {
+                    return self.confirm(state, outputs, now, site, report, reply);
+                }
+                // No client hears this, and the trail has these calls until a later mark is saved.
+                reply
             }
         };
         self.tell(state, outputs, site, message);

@@ -474,7 +474,8 @@ fn answering_bytes(entry: &EntryBuilder, site: SiteId, call: &Call) -> usize {
             | Query::Deposits(_)
             | Query::Contribution(_),
         ) => SHARE_BYTES / SCANS_MAX,
-        Call::Erase(orders) => bytes(links(
+        Call::Query(Query::Vouchers(_)) => bytes(call.pseudonyms()),
+        Call::Erase(orders) | Call::EraseAgain(orders, _) => bytes(links(
             &orders.iter().map(|order| order.pseudonym).collect_vec(),
         )),
         Call::Query(Query::Erasures {

@@ -1,0 +1,36 @@
+"""Anna is erased, with a chart that has her national number and her date of birth. A hospital then sends charts with that number and different dates.
+The replies show which date was hers.
+
+It breaks no promise, since docs/security.md states that keyed hashes of a chart's sex and date of birth outlive the erasure.
+The cause is that the ledger keeps those hashes (`Traits` in crates/protocol/src/chart.rs), by which it tells her late charts from a stranger's.
+It would be better to keep nothing of her. With `control`, her chart has no date of birth."""
+
+import sys
+
+from common import erase, put, rows
+from harness import Cluster, need, run
+from lost_ledger_steps import declare
+
+DATES = ["1950-03-03", "1950-03-04", "1950-03-05"]
+
+
+def check() -> str:
+    c = Cluster(2, 1)
+
+    def is_erased_unseen(site: str, chart: str, born: str | None) -> bool:
+        charts = [{"id": chart, "numbers": ["national|4817263"], "birth_date": born}]
+        reply = c.ask(site, "/v1/charts", {"charts": charts})
+        for draft in reply.get("drafts", []):
+            c.ask(site, f"/v1/drafts/{draft}/cancel", {})
+        return bool(reply.get("erasures"))
+
+    declare(c, "national")
+    put(c, "site-1", rows("anna", [1, 2]) + rows("carl", [1, 2]))
+    is_erased_unseen("site-1", "anna", None if "control" in sys.argv else DATES[1])
+    erase(c, "site-1", "anna")
+    matches = [born for born in DATES if is_erased_unseen("site-2", f"guess-{born}", born)]
+    need(matches != [DATES[1]], "BUG: the federation still knows an erased patient's date of birth")
+    return "ok"
+
+
+run(check)
