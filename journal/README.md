@@ -839,6 +839,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [A site that got no lease for want of keepers did not say so](restored_site_and_a_dead_one_stop_all_predictions.md)
 - [A restored erasure dropped the records of a number's true owner](restored_erasure_drops_records_of_numbers_true_owner.md)
 - [A withdrawal that the trail remembered was dropped](withdrawal_that_the_trail_remembers_is_dropped.md)
+- [`--as-of` dated no chart unless the Patients came last](as_of_dates_no_chart_unless_patients_come_last.md)
 - [The wait for one trail stopped all erasures at another site](wait_for_one_trail_stops_all_erasures_at_another_site.md)
 - [A second withdrawal was not named, and a resend erased a stranger](second_withdrawal_is_not_named_and_the_resend_erases_a_stranger.md)
 - [A draft of a rewritten number gained the real patient](draft_of_a_rewritten_number_gains_the_real_patient.md)

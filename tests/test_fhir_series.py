@@ -254,6 +254,21 @@ def test_a_stated_time_dates_only_the_last_exports_charts(hospital: Hospital) ->
     assert preview["patients"][0]["identifiers"] == 1
 
 
+def test_an_old_chart_that_the_stated_time_does_not_date_brings_back_no_merge(hospital: Hospital) -> None:
+    def identifiers_after(hour: int, bob: Resource) -> int:
+        folder = hospital.folder / f"files-{hour}"
+        folder.mkdir(exist_ok=True)
+        files = {folder / "Patient.ndjson": [BOTH[0], bob], folder / "rest.ndjson": BOTH[1:3] + BOTH[4:]}
+        for file, resources in files.items():
+            file.write_text("\n".join(map(json.dumps, resources)))
+        assert hospital.load(*files, "--as-of", at(hour)) == (0, 2)
+        anna = {"patient_ids": [f"{SERVER}|anna"]}
+        return hospital.net.persist("site-1", "/v1/erasures/preview", json=anna)["patients"][0]["identifiers"]
+
+    merged = BOTH[3] | {"link": [{"other": {"reference": "Patient/anna"}, "type": "replaced-by"}]}
+    assert [identifiers_after(*export) for export in [(1, merged), (2, BOTH[3]), (1, merged)]] == [2, 1, 1]
+
+
 def test_a_second_groups_increment_needs_its_full_export(hospital: Hospital) -> None:
     medical = hospital.export(2, "Group/medical/$export", stay("anna"))
     later = hospital.export(4, f"Group/surgical/$export?_since={at(2)}", [*BOTH[3:5], pulse("bob", 3, 90)])

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail, ensure};
-use tamsin_client::shapes::{Chart, Charts, IDS_MAX, Systems as KnownSystems, Timestamp};
+use tamsin_client::shapes::{Chart, Charts, IDS_MAX, Receipt, Systems as KnownSystems, Timestamp};
 use tamsin_client::{Client, retry_change};
 use tamsin_fhir::{Export, Identifier, Identity, Naming};
 use tamsin_protocol::PERSON_IDENTIFIERS_MAX;
@@ -18,6 +18,9 @@ use crate::target::PATIENCE;
 
 /// However many ids each has, this many charts fit in one request.
 const REQUEST_CHARTS: usize = IDS_MAX / PERSON_IDENTIFIERS_MAX;
+
+/// Is earlier than any real time. Once a chart has had a time, no undated version brings back what it has lost.
+const LONG_AGO: Timestamp = Timestamp(0);
 
 const PLACES_SHOWN: usize = 20;
 
@@ -46,12 +49,22 @@ pub fn spelt(system: &str, value: &str, naming: &Naming) -> String {
     }
 }
 
+fn has_numbers(chart: &Chart) -> bool {
+    !chart.numbers.is_empty() || !chart.merged.is_empty()
+}
+
+fn announce(Receipt { id, .. }: &Receipt) {
+    eprintln!("A chart of an erased person opened the request {id}.");
+}
+
 /// The charts of an export, ready to send.
 pub struct Assertions<'a> {
     identities: Vec<&'a Identity>,
     /// One for each of `identities`.
     charts: Vec<Chart>,
     systems: BTreeSet<&'a str>,
+    /// Whether the sender has stated a time, and so relies on old charts undoing no correction.
+    has_stated_time: bool,
 }
 
 impl<'a> Assertions<'a> {
@@ -130,6 +143,7 @@ impl<'a> Assertions<'a> {
             identities,
             charts,
             systems,
+            has_stated_time: as_of.is_some(),
         })
     }
 
@@ -138,8 +152,38 @@ impl<'a> Assertions<'a> {
         self.systems.iter().map(|&system| system.into())
     }
 
+    /// Sees to it that the undated charts never regain a number or a merge. They may be older than the stated time.
+    async fn guard_undated(&self, site: &Client) -> Result<()> {
+        let undated = self
+            .charts
+            .iter()
+            .filter(|it| it.updated_at.is_none() && has_numbers(it));
+        let dated = Vec::from_iter(undated.map(|chart| Chart {
+            updated_at: Some(LONG_AGO),
+            ..chart.clone()
+        }));
+        for some in dated.chunks(REQUEST_CHARTS) {
+            let request = Charts {
+                charts: some.to_vec(),
+            };
+            let reply = retry_change(PATIENCE, || site.assert_charts(&request)).await?;
+            reply.erasures.iter().for_each(announce);
+        }
+        if !dated.is_empty() {
+            eprintln!(
+                "--as-of does not date {} Patients, since the last export lacks them, and each file \
+                 that you name is an export. If the files are one export, name their folder.",
+                dated.len()
+            );
+        }
+        Ok(())
+    }
+
     /// Returns once all are durable. The inner result fails with code 4 if a person must look at some.
     pub async fn send(self, site: &Client) -> Result<Result<()>> {
+        if self.has_stated_time {
+            self.guard_undated(site).await?;
+        }
         let mut drafts = BTreeSet::new();
         let (mut withdrawn, mut crowded, mut still_linked) = (Vec::new(), Vec::new(), Vec::new());
         for (charts, identities) in self
@@ -158,19 +202,13 @@ impl<'a> Assertions<'a> {
             };
             let reply = retry_change(PATIENCE, || site.assert_charts(&request)).await;
             let reply = reply.map_err(|error| blame(error, place_of))?;
-            for receipt in reply.erasures {
-                eprintln!(
-                    "A chart of an erased person opened the request {}.",
-                    receipt.id
-                );
-            }
+            reply.erasures.iter().for_each(announce);
             drafts.extend(reply.drafts);
             withdrawn.extend(reply.withdrawn.into_iter().filter_map(place_of));
             crowded.extend(reply.crowded.into_iter().filter_map(place_of));
             still_linked.extend(reply.still_linked.into_iter().filter_map(place_of));
         }
-        let has_numbers = |chart: &&Chart| !chart.numbers.is_empty() || !chart.merged.is_empty();
-        if let count @ 1.. = self.charts.iter().filter(has_numbers).count() {
+        if let count @ 1.. = self.charts.iter().filter(|it| has_numbers(it)).count() {
             eprintln!("Linked the identifiers of {count} people.");
         }
         let report = |places: &[String], what: &str| {
