@@ -379,8 +379,9 @@ def test_a_trail_that_is_awaited_holds_up_no_other_sites_lost_erasures(
     net.persist("site-1", "/v1/links", json=LINK)
     net.persist("site-2", "/v1/links", json={"links": [["anna", "anna-2"]]})
     back_up(net, tmp_path)
-    net.erase("site-1", ["patient", "single"])
-    eventually(lambda: noted(net, "patients_erased"))
+    for patient in ("patient", "single"):
+        net.erase("site-1", [patient], "complete")
+    eventually(lambda: len(noted(net, "patients_erased")) == 2)
     restore_all_and_stall(net, tmp_path, "site-2")
     net.erase("site-1", ["unlinked"])
     eventually(lambda: all(erasure_of(net, id) for id in ("patient", "other", "single")))
