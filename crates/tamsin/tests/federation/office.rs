@@ -468,7 +468,7 @@ async fn the_trail_says_who_did_what_and_names_no_patient() -> Result<()> {
     actions.dedup();
     assert_eq!(
         actions.join(" "),
-        "signed_in previewed linked unlinked erasure_requested draft_opened draft_cancelled \
+        "signed_in previewed linked unlinked withdrawal_confirmed erasure_requested draft_opened draft_cancelled \
          certificate_issued looked_up exported"
     );
     let refusal = by(Some("ward")).next().unwrap();
