@@ -105,6 +105,7 @@ pub(super) fn time_of(
         (_, Own) => new.updated_s,
         _ if asserted.is_local => None,
         (Some(Merged | Former), Merged) | (Some(Number), Number) | (_, Former) => kept_s,
-        _ => new.updated_s,
+        // `tamsin load` gives the time zero to charts that it cannot date, so that orders no two charts.
+        _ => new.updated_s.filter(|&time_s| time_s > 0),
     }
 }
