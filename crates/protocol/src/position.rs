@@ -48,11 +48,16 @@ impl Position {
     /// When the draft with this id began to wait, if its erased end was accepted at `accepted_ms`. Positions
     /// never go back, so they stay ahead of the time once a hub's clock has been, and then date nothing.
     pub fn waits_since_ms(self, accepted_ms: u64, now_ms: u64) -> u64 {
-        const CLOCK_SLACK_MS: u64 = 5 * 60 * 1_000;
-        match self.time_ms() > now_ms + CLOCK_SLACK_MS {
+        match self.is_ahead_of(now_ms) {
             true => accepted_ms,
             false => accepted_ms.max(self.time_ms()),
         }
+    }
+
+    /// Whether it is further ahead of `time_ms` than two sound clocks may differ.
+    pub(crate) fn is_ahead_of(self, time_ms: u64) -> bool {
+        const CLOCK_SLACK_MS: u64 = 5 * 60 * 1_000;
+        self.time_ms() > time_ms + CLOCK_SLACK_MS
     }
 
     /// About when it was, since 1970.

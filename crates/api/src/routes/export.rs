@@ -1,6 +1,6 @@
 //! The account of a period. The hub gives it a page at a time, so that no erasure waits for it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use axum::Json;
 use axum::body::Body;
@@ -12,6 +12,7 @@ use itertools::Itertools;
 use serde::Deserialize;
 use tamsin_client::shapes::{Account, DEADLINE_MS, Erasure, Outcome, Percentiles, Timestamp};
 use tamsin_office::{Action, Event};
+use tamsin_protocol::Position;
 use utoipa::{IntoParams, ToSchema};
 
 use super::export_lines::{Kind, Line, pages};
@@ -66,32 +67,79 @@ pub async fn export(
     app.office.record_if_room(event).await?;
     app.deposits.ensure_fetched().await?;
     let people = app.office.people();
-    let mut pages = Box::pin(pages(app, period_ms));
+    let mut pages = Box::pin(pages(app.clone(), period_ms));
     // Once the reply has begun, a failure can only cut it short. One at the start should be a
     // proper refusal.
     let first = pages.try_next().await?;
     let now = first.as_ref().and_then(|&(as_of, _)| as_of);
     let now = now.unwrap_or_else(Timestamp::now);
-    let mut pages = stream::iter(first.map(Ok)).chain(pages);
+    let pages = stream::iter(first.map(Ok)).chain(pages);
+    let mut pages =
+        Box::pin(pages.and_then(move |(_, lines)| date_drafts(app.clone(), lines, now)));
     if let Some(Format::Csv) = format {
-        let lines = pages.map_ok(move |(_, lines)| {
+        let lines = pages.map_ok(move |(dates, lines)| {
             lines
                 .iter()
-                .map(|line| csv_line(line, now, &people))
+                .map(|line| csv_line(line, now, &dates, &people))
                 .collect::<String>()
         });
         let body = Body::from_stream(stream::iter([Ok(COLUMNS.to_owned())]).chain(lines));
         return Ok(([(CONTENT_TYPE, "text/csv")], body).into_response());
     }
     let mut tally = Tally::default();
-    while let Some((_, lines)) = pages.try_next().await? {
+    while let Some((dates, lines)) = pages.try_next().await? {
+        tally.draft_dates = dates;
         tally.add_lines(now, lines);
     }
     Ok(Json(tally.account(from, to)).into_response())
 }
 
+/// When some drafts began to wait, by their ids.
+type DraftDates = BTreeMap<Position, u64>;
+
+/// Asks the hub about the drafts that may be overdue although their ids do not show it. An id can be later
+/// than its draft, since a hub's clock may have been fast, and since a draft can get a new id.
+async fn date_drafts(
+    app: App,
+    lines: Vec<Line>,
+    now: Timestamp,
+) -> std::result::Result<(DraftDates, Vec<Line>), tamsin_site::Error> {
+    const QUESTIONS_AT_ONCE: usize = 8;
+    let is_due = |since_ms| now.0 >= since_ms + DEADLINE_MS;
+    let mut ids = BTreeSet::new();
+    for line in lines
+        .iter()
+        .filter(|line| is_due(line.erasure.accepted_at.0))
+    {
+        let drafts = line
+            .erasure
+            .drafts
+            .iter()
+            .filter_map(|id| link_position(id));
+        ids.extend(drafts.filter(|id| !is_due(id.time_ms())));
+    }
+    let mut answers = stream::iter(ids)
+        .map(|id| app.site.waiting_links(Some(id)))
+        .buffer_unordered(QUESTIONS_AT_ONCE);
+    let mut dates = DraftDates::new();
+    while let Some(links) = answers.try_next().await? {
+        dates.extend(
+            links
+                .iter()
+                .map(|each| (each.link.position, each.since_ms))
+                .min(),
+        );
+    }
+    Ok((dates, lines))
+}
+
 /// `people` says what those who signed in are called.
-fn csv_line(line: &Line, now: Timestamp, people: &BTreeMap<String, String>) -> String {
+fn csv_line(
+    line: &Line,
+    now: Timestamp,
+    dates: &DraftDates,
+    people: &BTreeMap<String, String>,
+) -> String {
     let Line {
         kind,
         site,
@@ -110,13 +158,16 @@ fn csv_line(line: &Line, now: Timestamp, people: &BTreeMap<String, String>) -> S
         let name = who.as_ref().map(|who| people.get(who).unwrap_or(who));
         spreadsheet::cell(name.map_or("", String::as_str))
     });
-    let (progress, unsure) = (progress_cells(erasure, now), erasure.unsure_sites.join(" "));
+    let (progress, unsure) = (
+        progress_cells(erasure, now, dates),
+        erasure.unsure_sites.join(" "),
+    );
     let is_stay = erasure.is_stay;
     format!("{progress},{kind_and_sites},{addenda},{unsure},{requester},{approver},{is_stay}\n")
 }
 
 /// The cells from `id` to `linked_not_erased`.
-fn progress_cells(erasure: &Erasure, now: Timestamp) -> String {
+fn progress_cells(erasure: &Erasure, now: Timestamp, dates: &DraftDates) -> String {
     let Erasure {
         id,
         state,
@@ -127,7 +178,7 @@ fn progress_cells(erasure: &Erasure, now: Timestamp) -> String {
     let [fenced_at, completed_at] = [erasure.fenced_at, erasure.completed_at].map(or_blank);
     let (wait_ms, late, sites) = (
         or_blank(erasure.wait_ms()),
-        erasure.is_late(now) || has_overdue_draft(erasure, now),
+        erasure.is_late(now) || has_overdue_draft(erasure, now, dates),
         erasure.waiting_for.join(" "),
     );
     let (outcome, purged_at) = (or_blank(erasure.outcome), or_blank(erasure.purged_at));
@@ -149,9 +200,14 @@ fn progress_cells(erasure: &Erasure, now: Timestamp) -> String {
     )
 }
 
-fn has_overdue_draft(erasure: &Erasure, now: Timestamp) -> bool {
+fn has_overdue_draft(erasure: &Erasure, now: Timestamp, dates: &DraftDates) -> bool {
     let mut links = erasure.drafts.iter().filter_map(|id| link_position(id));
-    links.any(|link| now.0 >= link.waits_since_ms(erasure.accepted_at.0, now.0) + DEADLINE_MS)
+    let accepted_ms = erasure.accepted_at.0;
+    let since_ms = |link: Position| match dates.get(&link) {
+        Some(&since_ms) => since_ms.max(accepted_ms),
+        None => link.waits_since_ms(accepted_ms, now.0),
+    };
+    links.any(|link| now.0 >= since_ms(link) + DEADLINE_MS)
 }
 
 fn or_blank(value: Option<impl ToString>) -> String {
@@ -171,6 +227,7 @@ struct Tally {
     addenda: u64,
     addenda_open: u64,
     addenda_late: u64,
+    draft_dates: DraftDates,
 }
 
 impl Tally {
@@ -197,7 +254,9 @@ impl Tally {
             if !erasure.drafts.is_empty() {
                 let is_itself_overdue = erasure.completed_at.is_none() && erasure.is_late(now);
                 self.with_drafts += 1;
-                self.overdue += u64::from(is_itself_overdue || has_overdue_draft(&erasure, now));
+                self.overdue += u64::from(
+                    is_itself_overdue || has_overdue_draft(&erasure, now, &self.draft_dates),
+                );
                 continue;
             }
             self.not_found += u64::from(erasure.outcome == Some(Outcome::NotFound));
@@ -228,6 +287,7 @@ impl Tally {
             addenda,
             addenda_open,
             addenda_late,
+            draft_dates: _,
         } = self;
         let (as_of, completed) = (Timestamp(as_of_ms), waits_ms.len() as u64);
         Account {
@@ -339,7 +399,7 @@ mod tests {
             })
         );
         assert!(
-            progress_cells(&erasure(10, None), now)
+            progress_cells(&erasure(10, None), now, &DraftDates::new())
                 .ends_with("Z,,1970-01-04T00:00:00.010Z,,true,,,,,,,,")
         );
     }

@@ -224,7 +224,11 @@ impl State {
     pub fn dated(&self, mut links: Vec<WaitingLink>, wall_ms: u64) -> Vec<WaitingLink> {
         for each in &mut links {
             let word = self.links.pair(each.link.ends).list_of(&each.link);
-            each.date(word.unwrap_or(each.link).position, wall_ms);
+            let made = word.unwrap_or(each.link).position;
+            match self.position_times.time_ms(made, wall_ms) {
+                Some(made_ms) => each.since_ms = each.since_ms.max(made_ms),
+                None => each.date(made, wall_ms),
+            }
         }
         links
     }

@@ -31,6 +31,7 @@ mod outlooks;
 mod pair;
 mod persons;
 mod plain_matches;
+mod position_times;
 mod predecessors;
 mod previews;
 mod proposals;
@@ -193,6 +194,7 @@ pub struct State {
     spent_reserves: BTreeMap<SiteId, reserves::SpentReserve>,
     /// See [`Event::UnexplainedNumbers`].
     sites_with_unexplained_numbers: BTreeSet<SiteId>,
+    position_times: position_times::PositionTimes,
 }
 
 tables!(
@@ -210,6 +212,7 @@ tables!(
     tree,
     times_ms,
     rosters_roots,
+    position_times,
 );
 
 impl State {
@@ -250,6 +253,7 @@ impl State {
             set_aside: SetAside::default(),
             reprieves: Reprieves::default(),
             last_position: Position::default(),
+            position_times: Default::default(),
             versions: Versions::default(),
             watermark: 0,
             fenced_watermark: 0,
@@ -290,6 +294,7 @@ impl State {
         let unvouched_before = self.unvouched_count();
         let had_unsure_member = !self.unsure_members().is_empty();
         let named_drafts = self.names_drafts();
+        let position_before = self.last_position;
         // The root of all rosters is recomputed only when an event may have changed one.
         let mut rosters = self.header.map(|header| header.rosters);
         self.set_aside.begin_entry();
@@ -324,6 +329,8 @@ impl State {
         self.migrate_to_keepers(&entry.events);
         self.extend_era(now);
         self.expire_invitations(entry.time_ms);
+        self.position_times
+            .note(position_before, self.last_position, entry.time_ms);
         let facts = entry.facts();
         let leaves = Vec::from_iter(facts.iter().map(Fact::leaf));
         let header = Header {
