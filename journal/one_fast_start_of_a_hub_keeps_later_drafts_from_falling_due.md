@@ -6,10 +6,13 @@
 
 **The cause.** A draft was dated by its position, which never goes back.
 
-**The fix.** A position that is ahead of the time dates nothing, and the draft counts from its erasure.
+**The first fix** let such a draft count from its erasure. A late link to an old erasure was then overdue at once.
 
-**What else was weighed.** The time of the draft's own entry would be exact, but neither the messages nor the keepers' copies have room for it.
+**The fix.** While positions are ahead of the time, each hub notes the time of the entry that gave them out (`protocol/src/state/position_times.rs`), and dates drafts by that. The export has only the drafts' ids, so it asks the hub about those whose ids leave the matter open.
 
-**What it costs.** Until the time has caught up, a late link to an old erasure is overdue at once.
+**What it costs.** A row in each hub's database for each entry with a link or a request, until the time has caught up. An export asks one more question for each recent draft of an erasure that is over 72 hours old. A draft that is made while the leader's clock is slow falls due that much earlier, but never before its erasure.
 
-**The test.** `position::tests` in `crates/protocol`.
+**What is left.** The keepers' copies have only the position, so after a recovery such a draft counts from its return. [A script](../tests/known_bugs/drafts/recovery_after_a_fast_clock_postpones_a_draft.py) shows that. A draft from the fast run itself has no true time anywhere.
+It counts from the first entry after the correction, and from its position once the time has caught up.
+
+**The test.** `tests/test_draft_deadlines.py`, which was seen to fail without the second fix.
