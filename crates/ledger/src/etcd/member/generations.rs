@@ -6,6 +6,9 @@
 //! generation that it has heard of every other. A hub that hears of a later generation of its own
 //! than its disk has must have forgotten something.
 //!
+//! A new cluster remembers no generations. So a new member begins at its hub's wall clock in seconds, which
+//! puts it ahead of any member that the same hub had in an earlier cluster.
+//!
 //! A hub that is out of reach may be the only one to remember that. So a member that starts without
 //! having heard all of them is *unchecked*, and first warns a majority. Nor does a hub always remember enough,
 //! so one that has run on learns of the doubt [from the time](crate::etcd::absence) that passes.

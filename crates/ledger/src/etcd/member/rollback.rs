@@ -3,7 +3,7 @@
 
 use std::convert::Infallible;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
 use tokio::task::JoinSet;
@@ -144,8 +144,11 @@ impl Supervisor {
     /// Saves the next generation, and only then publishes it.
     async fn advance(&self, raft_index: u64) -> Result<(), Error> {
         let mut generations = self.generations.borrow().latest();
-        generations[self.own] += 1;
-        let generation = generations[self.own];
+        let mut generation = generations[self.own] + 1;
+        if !self.generations.borrow().is_stamped() {
+            generation = generation.max(UNIX_EPOCH.elapsed().unwrap_or_default().as_secs());
+        }
+        generations[self.own] = generation;
         let dir = self.dir.clone();
         let stamp = Stamp {
             generations,
