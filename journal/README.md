@@ -188,9 +188,6 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [A running site forgot a frozen audit when its disk went](running_site_forgets_a_frozen_audit_when_its_disk_goes.md)
 - [A plan and an invitation at once pass the budget](plan_and_invitation_at_once_pass_the_budget.md)
 - [Two invitations at once passed the budget](two_invitations_at_once_pass_the_budget.md)
-- [A refused load spoils the keepers' copy of a removed hospital's roster](refused_load_spoils_the_keepers_copy_of_a_removed_roster.md)
-- [An emptied removed hospital is unsure although its roster has returned](emptied_removed_hospital_is_unsure_despite_its_returned_roster.md)
-- [A recovery gives a complete erasure a false addendum](recovery_gives_a_complete_erasure_a_false_addendum.md)
 - [Requests get 503 once half the hospitals have closed, and lookups while too few keepers are up](attack-on-the-keepers.md)
 - [A hub's memory grew with every load](hub_growth.md)
 - [`records_missing` stayed true after a full resend](records_missing_never_clears.md)
@@ -875,10 +872,22 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [A start under the earlier release became a false loss](earlier_sites_start_becomes_a_false_loss.md)
 - [A site of the earlier release refused the new `tamsin load`](new_load_command_is_refused_by_earlier_site.md)
 - [After a lost ledger, a stopped removed hospital kept every erasure open](stopped_removed_hospital_keeps_every_erasure_open.md)
+- [A refused load spoiled the keepers' copy of a removed hospital's roster](refused_load_spoils_the_keepers_copy_of_a_removed_roster.md)
+- [An emptied removed hospital was unsure although its roster had returned](emptied_removed_hospital_is_unsure_despite_its_returned_roster.md)
+- [A restored removed hospital reported a recovered loss again](restored_removed_hospital_reports_a_recovered_loss_again.md)
+- [A recovery gave a complete erasure a false addendum](recovery_gives_a_complete_erasure_a_false_addendum.md)
+- [A halt ended without an operator if every site had gone back](halt_ends_without_an_operator_if_every_site_went_back.md)
+- [A removed hospital with an old disk hid its patients](removed_hospital_with_an_old_disk_hides_its_patients.md)
+- [A returning roster stopped the leader while a hub was down](returning_roster_stops_the_leader_while_a_hub_is_down.md)
+- [A restore of every node undid a removal](restore_of_every_node_undoes_a_removal.md)
+- [The status said to start a site that was running](status_says_to_start_a_running_site.md)
+- [Members of two etcd clusters waited for ever](members_of_two_etcd_clusters_wait_for_ever.md)
+- [One hub's old snapshot made a sound hub give its member up](old_snapshot_of_one_hub_makes_a_sound_hub_give_up.md)
+- [A restored hub undid a write-off of all](write_off_of_all_is_undone_by_a_restored_hub.md)
+- [The runbook for closed hospitals ended all completions for good](runbook_for_closed_hospitals_ends_all_completions_for_good.md)
 - [A new leader without keepers withheld old certificates](new_leader_without_keepers_withholds_old_certificates.md)
 - [A resumed site does not miss its records](resumed_site_does_not_miss_its_records.md)
 - [Times that nobody was told can replace reported ones](unreported_times_replace_reported_ones.md)
-- [A restored removed hospital reports a recovered loss again](restored_removed_hospital_reports_a_recovered_loss_again.md)
 - [A hub without a quorum took over three seconds to stop](hub_without_a_quorum_takes_over_three_seconds_to_stop.md)
 - [A starting hub could answer from an unchecked file](starting_hub_answers_from_an_unchecked_file.md)
 - [A dead site counted as heard after a hub's pause](dead_site_counts_as_heard_after_a_pause.md)

@@ -46,7 +46,7 @@ A site asks for consent only before it lets go of the head on its disk (`History
 
 **Whether that is right.** An operator could bring nothing back, since no copy of the lost entries is left, and `records_missing` stands until somebody writes the loss off.
 But promise 175 says that nothing is served until operators recover the ledger, and here the site serves again without them. It takes a restore of the hubs and of every site, on machines that were not rebooted.
-That is [an open bug](../tests/known_bugs/ledger/halt_ends_without_an_operator_if_every_site_went_back.py), and no fix has been tried. The hub could turn away a site whose witness has a lost head, until its operator consents. Every restored site would then need that consent.
+That was a bug, and [has since been fixed](halt_ends_without_an_operator_if_every_site_went_back.md).
 
 **The other Python tests that wait for `tamsin recover` in a status** have no such race, by reading. Most ask a site that has kept its disk, and whose trouble lasts until its operator consents.
 `test_lost_lease.py` and `test_lost_requests.py` ask a restored site too, but another hospital keeps their halt from ending.
@@ -56,5 +56,5 @@ That is [an open bug](../tests/known_bugs/ledger/halt_ends_without_an_operator_i
 Another reader found them stricter, and two further changes of the simulator's oracle rightly looser: both excuse only a wait for a person, and everything must complete after the decisions. Three tests were weaker than their predecessors.
 
 - The tests of `slices_retraining` lacked the case in which only some missing slices are being retrained. `lost_checkpoints_and_an_erasure_in_another_shard_are_counted_apart` now has it.
-- The test of restored copies accepts a halt that has ended by itself. That is [a bug](../tests/known_bugs/ledger/halt_ends_without_an_operator_if_every_site_went_back.py), and now has an expected failure.
+- The test of restored copies accepts a halt that has ended by itself. That was [a bug](halt_ends_without_an_operator_if_every_site_went_back.md), and the test is strict again.
 - A test of series no longer demands that a corrected sex outlasts `--fhir-replace`. That is [a bug](older_export_undoes_a_sex_that_only_patients_corrected.md) too, and has one.

@@ -68,6 +68,22 @@ A fenced patient can then serve again, and an erasure can complete without a hol
 
 So never resume a hub with its memory. Boot it from the disk.
 
+## The last hospital returns to a hub that was paused
+
+Every site is down, and the hub stands still for longer than a lease. One hospital then returns, and the others stay down. In one past, nothing happened meanwhile. In the other, a copy of the hub ran on another machine with the other hospitals.
+It took a request, waited out the first hospital's lease, and completed the erasure, as promises 20 and 52 demand. Then that copy and those hospitals died.
+
+No message of the second past reached the paused hub or the first hospital, so both have the same bytes and clocks in either. Promises 20 and 73 demand a prediction in the first past, and promise 16 forbids it in the second.
+
+| what might tell them apart | why it does not |
+|---|---|
+| The hub notices that it was stopped by a signal, or that its machine ran on. | That says nothing of a copy elsewhere. `tests/test_without_keepers.py` makes the second past with the very same signal. |
+| The hub reads its witness. | A copy on another machine writes to another one, and a snapshot of the memory takes the witness back too. |
+| No fence is written until every hospital has signed. | One dead hospital would keep every erased patient in service, which breaks promise 20 far more often. |
+| The hospital serves only what it has trained itself. | The fenced patient may be its own. |
+
+So the hospital waits. Start another, or run `tamsin recover --nothing-restored`. [A script](../tests/known_bugs/ledger/last_hospital_gets_no_lease_from_a_paused_hub.py) shows the wait.
+
 ## The hubs have lost every entry, and their memory
 
 We argued that this cannot be told from a first start. That was wrong, and it [has since been fixed](emptied_hub_and_site_store_erased_patient.md), except for hubs that are rebuilt from the very folders that `tamsin init` made, while their permit lasts.

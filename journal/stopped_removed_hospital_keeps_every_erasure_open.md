@@ -17,7 +17,6 @@ A recovery puts it together again, and trusts it if it has that root. The hospit
 **The cost.** By our estimate each keeper saves 17 bytes a patient, and replies wait until a quorum has fetched those.
 
 **What still waits for the hospital.** All erasures do if the ledger was lost before the keepers had the roster, or if the leader changes between getting it back and writing it. A roster of over two million patients is not copied, since it must return in one entry.
-A reading of the code shows one more case, which was not run: a backup of the ledger from between a [refused load](refused_load_makes_hospital_a_holder.md) and its taking back lists a patient whom the final roster lacks, so the roots differ.
 
 **The tests.** `removed_rosters` in `crates/protocol`, and `test_a_recovery_does_without_a_removed_hospital_that_is_switched_off`. Both were seen to fail without the fix.
 [A script](../tests/known_bugs/fixed/stopped_removed_hospital_keeps_every_erasure_open.py) checks the fix on real processes.

@@ -26,6 +26,19 @@ Nothing was run for a row unless the row or its page says so.
 | A starting hub could answer from a foreign file of its database. | [starting_hub_answers_from_an_unchecked_file](starting_hub_answers_from_an_unchecked_file.md) |
 | After a hub's pause, a dead site counted as heard. | [dead_site_counts_as_heard_after_a_pause](dead_site_counts_as_heard_after_a_pause.md) |
 | Hubs without a quorum took just over 3 s to stop. | [hub_without_a_quorum_takes_over_three_seconds_to_stop](hub_without_a_quorum_takes_over_three_seconds_to_stop.md) |
+| A refused load spoiled the keepers' copy of a removed hospital's roster. | [refused_load_spoils_the_keepers_copy_of_a_removed_roster](refused_load_spoils_the_keepers_copy_of_a_removed_roster.md) |
+| An emptied removed hospital was unsure although its roster had returned. | [emptied_removed_hospital_is_unsure_despite_its_returned_roster](emptied_removed_hospital_is_unsure_despite_its_returned_roster.md) |
+| A restored removed hospital reported a recovered loss again. | [restored_removed_hospital_reports_a_recovered_loss_again](restored_removed_hospital_reports_a_recovered_loss_again.md) |
+| A recovery gave a complete erasure a false addendum. | [recovery_gives_a_complete_erasure_a_false_addendum](recovery_gives_a_complete_erasure_a_false_addendum.md) |
+| A halt ended without an operator if every site had gone back. | [halt_ends_without_an_operator_if_every_site_went_back](halt_ends_without_an_operator_if_every_site_went_back.md) |
+| A removed hospital with an old disk hid its patients. | [removed_hospital_with_an_old_disk_hides_its_patients](removed_hospital_with_an_old_disk_hides_its_patients.md) |
+| A returning roster stopped the leader while a hub was down. | [returning_roster_stops_the_leader_while_a_hub_is_down](returning_roster_stops_the_leader_while_a_hub_is_down.md) |
+| A restore of every node undid a removal. | [restore_of_every_node_undoes_a_removal](restore_of_every_node_undoes_a_removal.md) |
+| The status said to start a site that was running. | [status_says_to_start_a_running_site](status_says_to_start_a_running_site.md) |
+| Members of two etcd clusters waited for ever. | [members_of_two_etcd_clusters_wait_for_ever](members_of_two_etcd_clusters_wait_for_ever.md) |
+| One hub's old snapshot made a sound hub give its member up. | [old_snapshot_of_one_hub_makes_a_sound_hub_give_up](old_snapshot_of_one_hub_makes_a_sound_hub_give_up.md) |
+| A restored hub undid a write-off of all. | [write_off_of_all_is_undone_by_a_restored_hub](write_off_of_all_is_undone_by_a_restored_hub.md) |
+| The runbook for closed hospitals ended all completions for good. | [runbook_for_closed_hospitals_ends_all_completions_for_good](runbook_for_closed_hospitals_ends_all_completions_for_good.md) |
 
 ## Fixed in part
 
@@ -36,7 +49,7 @@ Nothing was run for a row unless the row or its page says so.
 | A site is resumed with its memory while the ledger is lost. | [A machine whose clocks show no leap.](resumed_site_does_not_miss_its_records.md) It has an expected failure. |
 | Hubs begin anew, and closed hospitals stop requests. | [Hubs rebuilt from their new folders](limits-without-a-fix.md#the-hubs-have-lost-every-entry-and-their-memory) and [a minority that is left alone](limits-without-a-fix.md#most-hospitals-close-before-they-are-removed) have no fix that keeps the other promises. Each has a script. |
 | A paused site's clocks stand still. | [A machine whose hardware clock stops too.](a-site-whose-clocks-stand-still.md) |
-| Every node goes back to one backup. | [What a trail remembers comes back.](request_that_the_trail_remembers_is_dropped.md) If no copy of any kind is left, no fix is possible. [A halt can end without an operator](fourth-reading-of-the-fault-tests.md), and [one person can return as two](restored_erasure_completes_without_its_linked_holder.md). |
+| Every node goes back to one backup. | [What a trail remembers comes back.](request_that_the_trail_remembers_is_dropped.md) If no copy of any kind is left, no fix is possible. [One person can return as two](restored_erasure_completes_without_its_linked_holder.md). |
 
 ## Not reproduced
 
@@ -74,8 +87,8 @@ An independent test tried these two with one hub and two hospitals, and neither 
 |---|---|
 | Losing the first entries of two eras in a row misorders them. | [The rules show it](unreported_times_replace_reported_ones.md), as an expected failure. |
 | A restored site without keepers acts on no request. | [Fixed](restored_site_without_keepers_acts_on_no_request.md). |
-| A restored removed hospital asks for a recovery again. | It has [a script and a page](restored_removed_hospital_reports_a_recovered_loss_again.md). |
 | At 400 hospitals, a new leader took 20 s to welcome the sites, and some refused predictions. | It breaks promise 75, where it is marked. [One cause of refusals](roster_in_parts_lets_a_lease_run_out.md) is fixed, and the rows that [the slow sweep](four-hundred-hospitals.md#open-a-new-leader-after-many-storms) leaves to a welcome are [now bounded](welcome_lists_every_owed_erasure.md). The run, which needs 500,000 erasures, has not been repeated. |
+| The last hospital gets no lease from a paused hub. | It has a script, and [no rule can be both safe and live](limits-without-a-fix.md#the-last-hospital-returns-to-a-hub-that-was-paused). |
 | On an overloaded machine, recovering 580,000 requests took 707 s, and lookups got 503 for 270 s more. | It is slow, but it ended with right answers, and no promise limits a recovery's time. It was not measured again. |
 
 ## A ledger that names an earlier vocabulary again

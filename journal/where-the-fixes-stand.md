@@ -65,4 +65,3 @@ They found most as strict as before, or stricter. Two that had become weaker are
 ## Leads without a script
 
 - Placeholder dates in older folders may rule out true matches.
-- The loss of a removed hospital's records on an old machine goes unnoticed, and the erasure says `not_found`. A restore of every node undoes a removal without a word.

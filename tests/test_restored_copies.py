@@ -52,16 +52,8 @@ class Hospital:
         for node in nodes:
             self.net.kill(node)
         self.put_back(name, *folders)
-        log = self.net.folder / "site-1.log"
-        before = len(log.read_text())
         self.net.start(*nodes)
-
-        # A site that has gone back with the ledger vouches at once, so its status can miss the halt.
-        def has_noticed() -> bool:
-            logged = log.read_text()[before:] if DATA in folders else ""
-            return "tamsin recover" in self.net.call("site-1", "/v1/status").text + logged
-
-        eventually(has_noticed)
+        eventually(lambda: "tamsin recover" in self.net.call("site-1", "/v1/status").text)
         tamsin("recover", self.net.folder)
 
     def put_back(self, name: str | None, *folders: str) -> None:

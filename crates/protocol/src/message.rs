@@ -376,6 +376,9 @@ pub enum ToSite {
     /// Earlier leaders gave the reprieves through this log index, so this one may take them for younger
     /// than they are. It needs wire format 9.
     ReprievesInherited { through: LogIndex },
+    /// In place of a welcome: the ledger is halted, and no member's operator has consented to its
+    /// recovery. It needs wire format 9.
+    AwaitingConsent,
 }
 
 impl ToSite {

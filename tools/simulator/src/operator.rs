@@ -54,7 +54,7 @@ impl World<'_> {
         let (oracle, dice) = (&mut self.env.oracle, &mut self.env.dice);
         let alarmed = matches!(
             process.site.trouble(),
-            Some(Trouble::Diverged | Trouble::Forked)
+            Some(Trouble::Diverged | Trouble::Forked | Trouble::AwaitingConsent)
         );
         if alarmed && !oracle.rolled_back {
             oracle.violation = Some(Violation::FalseAlarm);

@@ -126,6 +126,8 @@ impl EntryBuilder<'_> {
                 refused => refused,
             },
             Call::NoteUnknownLoss(stands) if stands == self.state.has_unknown_loss(site) => Ok(()),
+            // The site cannot tell whom it has lost, but the ledger can.
+            Call::NoteUnknownLoss(true) if self.state.has_final_roster(site) => Ok(()),
             Call::NoteUnknownLoss(stands) => {
                 let event = Event::UnknownLoss { site, stands };
                 self.charge(quotas, site, event, Purpose::Upkeep)
@@ -224,6 +226,7 @@ impl EntryBuilder<'_> {
                     Call::RestoreRequests(_)
                         | Call::RestoreCopies(_)
                         | Call::Vouch { .. }
+                        | Call::Endorse(_)
                         | Call::NoteUnknownLoss(_)
                 ),
             };

@@ -6,7 +6,7 @@ use itertools::Itertools;
 
 use super::entry_builder::{EntryBuilder, Outcome, over_quota};
 use super::quota::{Purpose, Quotas};
-use super::recovery::{HeldBack, may_follow_links};
+use super::recovery::{HeldBack, may_follow_links, parts_completed_first};
 use crate::state::{Crossing, Effort, Graph, ends};
 use crate::{
     Author, ErasureOrder, ErasureRequest, Event, LinkRefusal, LogIndex, Origin, PairRemark,
@@ -529,6 +529,8 @@ impl EntryBuilder<'_> {
             seen.extend(person.iter().copied());
             if may_follow || batch.requests.is_empty() {
                 let rivals = self.rivals_of(pseudonym, &person);
+                // Each erasure takes the first person that lists it.
+                batch.persons = parts_completed_first(self.state, pseudonym, &person);
                 batch.add_person(person);
                 let erased = batch.opened.clone();
                 // No erasure waits for quota, and only links that were paid for lead here.

@@ -262,7 +262,8 @@ impl Core {
     }
 
     pub(super) fn set_unknown_loss(&mut self, stands: bool) {
-        if std::mem::replace(&mut self.memory.has_unknown_loss, stands) != stands {
+        if self.memory.has_unknown_loss != stands {
+            self.memory.recall(Note::UnknownLoss(stands));
             self.save(vec![Note::UnknownLoss(stands)]);
         }
     }

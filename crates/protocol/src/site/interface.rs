@@ -247,6 +247,12 @@ pub enum Trouble {
         names = .0.iter().join(",")
     )]
     AwaitingKeepers(Vec<SiteId>),
+    /// The ledger was found rolled back, though it continues the head on this site's disk.
+    #[error(
+        "the ledger was rolled back, and no operator has consented to its recovery; find out why, \
+         then run `tamsin recover`"
+    )]
+    AwaitingConsent,
     /// Another site found the ledger rolled back.
     #[error("the ledger was rolled back, and waits for every site to vouch; see `tamsin recover`")]
     Halted,

@@ -40,6 +40,8 @@ pub struct Memory {
     /// Whether it began empty or from a backup on a ledger that had lost entries, so that nobody
     /// knows what it had confirmed. Only an operator ends that.
     pub has_unknown_loss: bool,
+    /// Whether an operator has ended the last such loss.
+    pub has_written_off: bool,
     /// Whether the disk was empty, or may have been a copy or a snapshot, and since then has neither been set against a whole
     /// ledger nor had its loss written off.
     pub may_be_old: bool,
@@ -68,7 +70,9 @@ impl Memory {
         match note {
             Note::Receipt(receipt) => _ = self.take_in(&receipt),
             Note::Enrolled(pseudonym) => _ = self.roster.insert(pseudonym),
-            Note::UnknownLoss(stands) => self.has_unknown_loss = stands,
+            Note::UnknownLoss(stands) => {
+                (self.has_unknown_loss, self.has_written_off) = (stands, !stands)
+            }
             Note::Confirmed(pseudonym, Some(it)) => _ = self.confirmed.insert(pseudonym, it),
             Note::Confirmed(pseudonym, None) => _ = self.confirmed.remove(&pseudonym),
         }

@@ -262,6 +262,7 @@ impl Site {
                 return;
             }
             (Link::Greeted, ToSite::Diverged) => Err(Some(Trouble::Diverged)),
+            (Link::Greeted, ToSite::AwaitingConsent) => Err(Some(Trouble::AwaitingConsent)),
             (Link::Greeted, ToSite::Renumbered(site)) => Err(Some(Trouble::Renumbered(site))),
             (Link::Greeted, _) => Err(None),
             (Link::Recovering(recovery), message) => recovery.receive(&mut self.core, message),
@@ -661,7 +662,7 @@ impl Core {
         self.save_losses(disk);
         let diverged = !history.is_consistent();
         let must_restore = match self.is_removed() {
-            true => diverged && self.recovery.is_some(),
+            true => diverged && history.is_consented_to(self),
             false => diverged || welcome.halted || !strays.is_empty(),
         };
         Ok(if must_restore || !welcome.vouched {

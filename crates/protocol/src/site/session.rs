@@ -195,6 +195,9 @@ impl Session {
             }
             ToSite::Whole => core.memory.may_be_old = false,
             ToSite::QuotasUsedUp(quotas) => core.quotas_used_up = quotas,
+            ToSite::UnknownLoss if self.history.may_lack_write_off(core) => {
+                self.call(core, Call::NoteUnknownLoss(false));
+            }
             ToSite::UnknownLoss => core.set_unknown_loss(true),
             ToSite::Erase {
                 log_index,
@@ -283,6 +286,7 @@ impl Session {
             | ToSite::RosterPart(_)
             | ToSite::StaysAsExpected
             | ToSite::Awaiting(_)
+            | ToSite::AwaitingConsent
             | ToSite::Diverged
             | ToSite::Farewell
             | ToSite::Renumbered(_)

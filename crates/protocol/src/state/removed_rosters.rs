@@ -13,15 +13,21 @@ use crate::{LogIndex, Pseudonym, SiteId, Subject};
 const PATIENTS_MAX: usize = 2_000_000;
 
 impl State {
+    /// Whether `site` is removed, and its roster is not lost.
+    pub(crate) fn has_final_roster(&self, site: SiteId) -> bool {
+        !self.belongs(site) && !self.erasures.unknown_rosters().contains(&site)
+    }
+
     /// A removed hospital whose roster is final, and not yet in the history that the keepers save.
+    /// A copy could not show that its hospital is unsure whom else it held, so it waits for the write-off.
     pub(crate) fn roster_to_copy(&self) -> Option<SiteId> {
         self.guards.kept_removals.iter().copied().find(|&site| {
             let patients = self.roster_len(site);
             let is_it =
                 |copied: &CopiedRoster| copied.site == site && copied.places.len() > patients;
             patients <= PATIENTS_MAX
-                && !self.belongs(site)
-                && !self.erasures.unknown_rosters().contains(&site)
+                && self.has_final_roster(site)
+                && !self.has_unknown_loss(site)
                 && !self.keepers_word.copied_rosters.iter().any(is_it)
         })
     }

@@ -108,3 +108,94 @@ fn no_roster_is_copied_until_a_quorum_has_saved_the_removal() {
     let mut script = recovered(&[], &lost, lost.copies(2));
     assert_eq!(awaited_for(&mut script, UNHELD), [REMOVED]);
 }
+
+#[test]
+fn a_ledger_that_ends_during_a_refused_load_gets_the_final_roster_too() {
+    let mut lost = before_the_removal();
+    let commitment = lost.commitment(SITES, &[]);
+    lost.enrol(SITES, UNHELD);
+    let backup = lost.entries.clone();
+    let unenrol = Call::Unenrol {
+        pseudonyms: vec![UNHELD],
+        commitment,
+    };
+    assert_eq!(lost.call(SITES, unenrol), Some(Reply::Done));
+    lost.enrol(SITES, numbered(0));
+    lost.decide(1, removal(SITES));
+    lost.call(1, Call::erase([UNHELD]));
+
+    let mut script = recovered(&backup, &lost, lost.copies(2));
+    let status = script.status(UNHELD).unwrap();
+    assert_eq!((status.stage, status.addenda), (Stage::Complete, vec![]));
+    assert_eq!(awaited_for(&mut script, numbered(0)), [REMOVED]);
+    let member = script.hub.state().member(REMOVED).unwrap();
+    assert_eq!(member.roster.root(), member.commitment.unwrap().root);
+}
+
+fn halted(hub: hub::Hub, lost: &Script) -> Script {
+    let mut script = Script::of(hub, &[]);
+    for _ in 0..2 {
+        (1..SITES).for_each(|site| script.show(lost.memory(site)));
+    }
+    script
+}
+
+#[test]
+fn an_emptied_removed_hospital_is_sure_whether_it_vouches_before_or_after_its_roster_returns() {
+    let lost = with_removal();
+    for is_early in [true, false] {
+        let mut script = halted(hub(1, 1, SITES, true), &lost);
+        let vouch_for_nothing = |script: &mut Script| {
+            script.hello(SITES, 1, None);
+            while matches!(script.said.last(), Some((SITES, ToSite::RosterPart(_)))) {
+                script.say(SITES, ToHub::RosterPartReceived);
+            }
+            assert_eq!(
+                script.call(SITES, Call::NoteUnknownLoss(true)),
+                Some(Reply::Done)
+            );
+            vouch(script, SITES, &[]);
+        };
+        if is_early {
+            vouch_for_nothing(&mut script);
+        }
+        script.call(2, Call::RestoreCopies(lost.copies(2)));
+        vouch_for_nothing(&mut script);
+        (1..SITES).for_each(|site| vouch(&mut script, site, &[]));
+        script.pass(LEASE_MS + 500, &[]);
+        (1..SITES).for_each(|site| script.hello(site, 0, None));
+
+        assert_eq!(awaited_for(&mut script, PATIENT), [REMOVED]);
+        assert_eq!(awaited_for(&mut script, UNHELD), []);
+        assert_eq!(script.status(UNHELD).unwrap().unsure, []);
+    }
+}
+
+#[test]
+fn the_roster_of_a_hospital_that_is_unsure_is_copied_only_after_its_write_off() {
+    let mut lost = before_the_removal();
+    lost.call(SITES, Call::NoteUnknownLoss(true));
+    lost.decide(1, removal(SITES));
+    for (stands, awaited) in [(true, &[REMOVED][..]), (false, &[])] {
+        lost.call(SITES, Call::NoteUnknownLoss(stands));
+        lost.call(1, Call::erase([Pseudonym([202; 16])]));
+        let mut script = recovered(&[], &lost, lost.copies(2));
+        assert_eq!(awaited_for(&mut script, UNHELD), awaited);
+    }
+}
+
+#[test]
+fn a_roster_returns_only_once_every_hub_can_read_that() {
+    let (lost, mut hub) = (with_removal(), hub(1, 1, SITES, true));
+    hub.set_vocabularies(&[]);
+    let mut script = halted(hub, &lost);
+    let is_unknown = |script: &Script| {
+        let unknown = script.hub.state().erasures().unknown_rosters();
+        unknown.contains(&REMOVED)
+    };
+    script.call(2, Call::RestoreCopies(lost.copies(2)));
+    assert!(is_unknown(&script));
+    script.hub.set_vocabularies(&[Vocabulary::NEWEST]);
+    script.pass(500, &[]);
+    assert!(!is_unknown(&script));
+}

@@ -146,7 +146,8 @@ fn network_concerns(network: &Network) -> Vec<String> {
             _ if *erasures_owed == 0 => continue,
             Presence::Away => {
                 format!(
-                    "has been silent for {}. Start it, and it catches up by itself",
+                    "has been silent for {}. If it is down, start it, and it catches up by itself. \
+                     If it is running, its own status says what it needs, such as `tamsin recover`",
                     span(*silent_ms)
                 )
             }
@@ -416,7 +417,7 @@ mod tests {
             concerns(75, Presence::Away),
             [
                 "OVERDUE: 2 erasures are past the deadline, the oldest by 3h.",
-                "2 erasures are waiting for St Mary's (site-3), which has been silent for 5h. Start it, and it catches up by itself.",
+                "2 erasures are waiting for St Mary's (site-3), which has been silent for 5h. If it is down, start it, and it catches up by itself. If it is running, its own status says what it needs, such as `tamsin recover`.",
             ]
         );
     }

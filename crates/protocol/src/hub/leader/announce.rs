@@ -178,6 +178,8 @@ impl LeaderState {
                 self.leases.assume_lost_grants(unheard);
             }
             Event::Absent(sites) => self.leases.assume_lost_grants(sites),
+            // The hospital's last welcome may have listed another roster.
+            Event::RosterReturned { site } => self.dismiss(outputs, *site),
             // These make earlier welcomes stale. Close the sessions, so that sites fetch new ones.
             Event::Halt { .. } | Event::Reinstate(_) | Event::Resume => {
                 self.taken_back = Default::default();
@@ -189,6 +191,9 @@ impl LeaderState {
                 let stale: Vec<LinkId> = stale.map(|session| session.link).collect();
                 stale.into_iter().for_each(|link| self.close(outputs, link));
                 self.slots.call_for_offers(now);
+                if matches!(event, Event::Resume) {
+                    self.consent = Default::default();
+                }
                 if matches!(event, Event::Halt { .. }) {
                     self.evidence.halted(now);
                     self.left_out = Default::default();

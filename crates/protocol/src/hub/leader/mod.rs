@@ -27,7 +27,7 @@ use super::leases::Leases;
 use super::output::{LinkId, Output};
 use super::quota::{Quotas, Welcomes};
 use super::recovery::{
-    Confirmations, Keeping, LeftOut, Naming, Precautions, Report, ReturningRosters,
+    Confirmations, Consent, Keeping, LeftOut, Naming, Precautions, Report, ReturningRosters,
     RollbackEvidence, Survey,
 };
 use super::roster_snapshot::{RosterSnapshot, RosterSnapshots};
@@ -64,6 +64,7 @@ pub(super) struct LeaderState {
     preambles: BTreeMap<LinkId, Preamble>,
     applicants: BTreeMap<LinkId, (VerifyingKey, Application)>,
     evidence: RollbackEvidence,
+    consent: Consent,
     left_out: LeftOut,
     returning_rosters: ReturningRosters,
     quotas: Quotas,
@@ -121,6 +122,7 @@ impl LeaderState {
             preambles: BTreeMap::new(),
             applicants: BTreeMap::new(),
             evidence: RollbackEvidence::new(now),
+            consent: Consent::default(),
             left_out: LeftOut::default(),
             returning_rosters: ReturningRosters::default(),
             quotas: Quotas::new(settings.allowance),

@@ -84,8 +84,7 @@ impl LeaderState {
             if let Some(remark) = state.remark_on_unsourced_links() {
                 return Some(vec![Event::Remarks(vec![remark])]);
             }
-            let is_connected = |site| self.sessions.contains_key(&site);
-            let events = self.returning_rosters.take_events(state, is_connected);
+            let events = self.returning_rosters.take_events(state);
             if !events.is_empty() {
                 return Some(events);
             }
@@ -209,6 +208,9 @@ impl LeaderState {
     /// Takes as many hellos as one write has time for. Returns whether a site must still wait for
     /// its first welcome from this leader.
     fn add_welcomes(&mut self, state: &State, now: Millis) -> bool {
+        for hello in self.sessions.values().flat_map(|session| &session.hello) {
+            self.consent.hear(state, hello);
+        }
         let welcomes = &mut self.welcomes;
         let mut due: Vec<_> = (self.sessions.iter_mut())
             .filter(|(site, session)| session.hello.is_some() && welcomes.is_due(now, **site))

@@ -28,6 +28,15 @@ impl LeaderState {
             outputs.push(Output::Send(link, ToSite::Diverged));
             return self.close(outputs, link);
         }
+        if self.consent.is_awaited_by(state, site) {
+            let format = self.sessions.get(&site).map(|session| session.wire_format);
+            let message = match format > Some(WireFormat::PREVIOUS) {
+                true => ToSite::AwaitingConsent,
+                false => ToSite::Diverged,
+            };
+            outputs.push(Output::Send(link, message));
+            return self.close(outputs, link);
+        }
         let (Some(head), Some(configuration)) = (self.head, self.configuration.clone()) else {
             return;
         };

@@ -8,7 +8,7 @@
 //!    two of them were in every such quorum.
 //!
 //! So if anything that was reported is lost, the survey finds [`evidence`] of that, and the federation
-//! halts until the sites have given it back, even those that were [`left_out`] if only they may have it.
+//! halts until, with an operator's [`consent`], the sites have given it back, even those that were [`left_out`] if only they may have it.
 //! When hospitals that may know more are away and the
 //! keepers cannot speak for them, linked identifiers are [`held_back`]. Removed hospitals need not
 //! run, since the keepers have their [rosters](returning_rosters).
@@ -17,7 +17,9 @@
 //! ended gets another only once [`continuity`] is shown, and until then no erasure completes.
 
 mod confirming;
+mod consent;
 mod continuity;
+mod earlier_persons;
 mod evidence;
 mod held_back;
 mod keeping;
@@ -30,6 +32,8 @@ mod spares;
 mod survey;
 
 pub(super) use confirming::{Confirmations, Report};
+pub(super) use consent::Consent;
+pub(super) use earlier_persons::parts_completed_first;
 pub(super) use evidence::RollbackEvidence;
 pub(super) use held_back::{HeldBack, may_follow_links};
 pub(super) use keeping::Keeping;

@@ -1,17 +1,18 @@
 //! Puts a removed hospital's roster together again from the keepers' copies.
 //!
 //! A keeper gives all its copies back in one session, so one leader sees every part. The roster counts as
-//! whole once it has the root that its hospital had signed.
+//! whole once it has the root that its hospital had signed. It is taken even if that hospital has vouched
+//! for a shorter one, since the hospital's disk may have gone back.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use itertools::Itertools;
 use tamsin_transparency::Hash;
 
-use crate::{Commitment, Event, Pseudonym, SiteId, State, Subject};
+use crate::{Commitment, Event, Pseudonym, RosterStatus, SiteId, State, Subject};
 
 #[derive(Default)]
 struct Parts {
-    /// The patients whom the ledger lacked when their copies came.
     patients: BTreeSet<[u8; 16]>,
     /// The commitments that have yet to be compared with those.
     commitments: Vec<Option<Commitment>>,
@@ -25,28 +26,21 @@ impl ReturningRosters {
         let (Subject::Enrolled(site, _) | Subject::FinalRoster(site, _)) = subject else {
             return;
         };
-        let Some(member) = state.member(site).filter(|_| !state.knows_roster(site)) else {
+        if state.member(site).is_none() {
             return;
-        };
+        }
         let parts = self.0.entry(site).or_default();
         match subject {
-            Subject::Enrolled(_, Pseudonym(patient)) if !member.roster.contains(&patient) => {
-                parts.patients.insert(patient);
-            }
+            Subject::Enrolled(_, Pseudonym(patient)) => _ = parts.patients.insert(patient),
             Subject::FinalRoster(_, commitment) => parts.commitments.push(commitment),
             _ => {}
         }
     }
 
-    /// The events that bring back a roster which has become whole, if one has. They need an entry of their
-    /// own. A hospital that `is_connected` is left to give its roster back itself.
-    pub(in crate::hub) fn take_events(
-        &mut self,
-        state: &State,
-        is_connected: impl Fn(SiteId) -> bool,
-    ) -> Vec<Event> {
-        self.0.retain(|&site, _| !state.knows_roster(site));
-        let is_due = |site| !state.belongs(site) && !is_connected(site);
+    /// The events that bring back a roster which has become whole, if one has. They need an entry of their own.
+    pub(in crate::hub) fn take_events(&mut self, state: &State) -> Vec<Event> {
+        // A recovered ledger is back at an earlier vocabulary while a hub is down.
+        let is_due = |site| !state.belongs(site) && state.may_hold(&Event::RosterReturned { site });
         for (&site, parts) in self.0.iter_mut().filter(|(site, _)| is_due(**site)) {
             while let Some(commitment) = parts.commitments.pop() {
                 let events = parts.take_if_whole(state, site, commitment);
@@ -66,24 +60,66 @@ impl Parts {
         site: SiteId,
         commitment: Option<Commitment>,
     ) -> Vec<Event> {
+        let Some(mut events) = self.changes_to_reach(state, site, commitment) else {
+            return Vec::new();
+        };
+        if self.commitments.is_empty() {
+            self.patients.clear();
+        }
+        let is_unknown = state.erasures().unknown_rosters().contains(&site);
+        if is_unknown || !events.is_empty() {
+            events.push(Event::RosterReturned { site });
+        }
+        // No roster is copied while its hospital is unsure, so this one names all whom it has lost since.
+        if state.has_unknown_loss(site) {
+            let stands = false;
+            events.push(Event::UnknownLoss { site, stands });
+        }
+        events
+    }
+
+    /// The events that give the ledger's roster the root of `commitment`, if these parts are enough for that.
+    fn changes_to_reach(
+        &self,
+        state: &State,
+        site: SiteId,
+        commitment: Option<Commitment>,
+    ) -> Option<Vec<Event>> {
         let roster = &state.member(site).expect("only sites have parts").roster;
+        let Some(commitment) = commitment else {
+            return (roster.root() == Hash::EMPTY && self.patients.is_empty()).then(Vec::new);
+        };
         let mut lacking = Vec::from_iter(self.patients.iter().copied());
         lacking.retain(|patient| !roster.contains(patient));
-        if roster.root_with(&lacking) != commitment.map_or(Hash::EMPTY, |signed| signed.root) {
-            return Vec::new();
-        }
-        self.patients.clear();
         let mut events = Vec::new();
-        if let Some(commitment) = commitment.filter(|_| !lacking.is_empty()) {
+        if roster.root_with(&lacking) != commitment.root {
+            // The ledger may end between a refused load and the taking back of its patients.
+            let erasures = state.erasures();
+            if !erasures.unknown_rosters().contains(&site) {
+                return None;
+            }
+            let surplus = roster.iter().filter(|id| !self.patients.contains(id));
+            let refused = surplus
+                .filter(|&id| erasures.listing(site, Pseudonym(id)) == RosterStatus::Held(None))
+                .collect_vec();
+            let mut rest = roster.clone();
+            rest.remove(&refused);
+            if rest.root_with(&lacking) != commitment.root {
+                return None;
+            }
+            events.push(Event::Unenrol {
+                site,
+                pseudonyms: refused.into_iter().map(Pseudonym).collect(),
+                commitment,
+            });
+        }
+        if !lacking.is_empty() {
             events.push(Event::Enrol {
                 site,
                 pseudonyms: lacking.into_iter().map(Pseudonym).collect(),
                 commitment,
             });
         }
-        if state.erasures().unknown_rosters().contains(&site) {
-            events.push(Event::RosterReturned { site });
-        }
-        events
+        Some(events)
     }
 }

@@ -8,7 +8,9 @@ use tamsin_transparency::{Hash, Head, verify_consistency};
 use crate::site::core::Core;
 use crate::site::interface::{Trouble, Verdict};
 use crate::site::memory::Note;
-use crate::{Endorsement, Pseudonym, Receipt, RosterStatus, SignedHead, Start, Subject, Welcome};
+use crate::{
+    Endorsement, Pseudonym, Receipt, RosterStatus, SignedHead, Start, Subject, Welcome, WireFormat,
+};
 
 /// The ledger as one session shows it.
 pub(in crate::site) struct History {
@@ -40,7 +42,8 @@ fn is_endorsed(core: &Core, welcome: &Welcome) -> bool {
 
 /// Whether the site's disk may have gone back, and the ledger has lost what would show how far. A
 /// ledger that has lost entries can show that again only once the site has given it all back.
-fn may_have_lost_records(core: &Core, welcome: &Welcome) -> bool {
+/// A disk that `knew_of_removal` before this welcome is from after the hospital's last load.
+fn may_have_lost_records(core: &Core, welcome: &Welcome, knew_of_removal: bool) -> bool {
     let own = core.memory.head.map(|signed| signed.head.epoch);
     let endorsed = welcome.endorsement.as_ref().map(|(it, _)| it.head.epoch);
     let is_later_epoch = own.max(endorsed).unwrap_or(0) < welcome.head.head.epoch;
@@ -48,7 +51,8 @@ fn may_have_lost_records(core: &Core, welcome: &Welcome) -> bool {
     match own {
         // Any records are those of a mirror, and nothing shows that it is current.
         None => is_awaited,
-        Some(_) => core.memory.may_be_old && !core.is_removed() && (welcome.halted || is_awaited),
+        Some(_) if core.is_removed() => core.memory.may_be_old && !knew_of_removal && is_awaited,
+        Some(_) => core.memory.may_be_old && (welcome.halted || is_awaited),
     }
 }
 
@@ -62,6 +66,7 @@ impl History {
         let own = core.memory.head.map(|signed| signed.head);
         let consistent = extends(own, welcome.head, &welcome.proof);
         let endorsed = is_endorsed(core, welcome);
+        let knew_of_removal = core.is_removed();
         // The hospitals' decisions stand in any history, so they can be taken in first.
         let shown = core.memory.configuration.as_ref();
         let configuration = welcome.configuration.as_ref().or(shown).ok_or(None)?;
@@ -69,7 +74,7 @@ impl History {
         if !(consistent || endorsed || core.recovery.is_some() || core.is_removed()) {
             return Err(Some(Trouble::Forked));
         }
-        let has_unknown_loss = may_have_lost_records(core, welcome);
+        let has_unknown_loss = may_have_lost_records(core, welcome, knew_of_removal);
         let mut history = Self {
             head: welcome.head,
             consistent,
@@ -108,7 +113,7 @@ impl History {
         };
         let is_forgotten_run = |receipt: &Receipt| matches!(receipt.subject, Subject::Start(start) if is_forgotten(start));
         // A disk that is doubted already has been judged by the welcome.
-        let is_news = !memory.may_be_old && !memory.has_unknown_loss && !core.is_removed();
+        let is_news = !memory.may_be_old && !memory.has_unknown_loss;
         let has_loss = is_news && receipts.iter().any(is_forgotten_run);
         if has_loss {
             core.set_unknown_loss(true);
@@ -123,6 +128,18 @@ impl History {
 
     pub(in crate::site) fn is_endorsed(&self) -> bool {
         self.endorsed
+    }
+
+    /// Whether the site's operator has consented to this history, now or earlier.
+    pub(in crate::site) fn is_consented_to(&self, core: &Core) -> bool {
+        core.recovery.is_some() || self.endorsed
+    }
+
+    /// Whether this history may end before the write-off of the site's unknown loss. A disk that may be
+    /// older than the history does not count, since a further loss may have followed.
+    pub(in crate::site) fn may_lack_write_off(&self, core: &Core) -> bool {
+        let memory = &core.memory;
+        memory.has_written_off && !memory.may_be_old && !self.consistent && !self.endorsed
     }
 
     pub(in crate::site) fn extend(
@@ -142,7 +159,11 @@ impl History {
     /// only with a history that it accepts.
     pub(in crate::site) fn endorsement(&self, core: &Core) -> Option<Endorsement> {
         let (head, settings) = (self.head.head, &core.settings);
-        (head.epoch > 0 && !core.is_removed())
+        // Earlier releases' hubs take none from a removed hospital.
+        let may_endorse = !core.is_removed()
+            || (core.wire_format > WireFormat::PREVIOUS
+                && (self.consistent || self.is_consented_to(core)));
+        (head.epoch > 0 && may_endorse)
             .then(|| Endorsement::sign(head, &settings.origin, &settings.signer))
     }
 

@@ -36,7 +36,7 @@ pub(super) struct Recovery {
     roster: Roster,
     /// What is yet to be restored.
     endorsement: Option<Endorsement>,
-    has_unknown_loss: bool,
+    has_unknown_loss: Option<bool>,
     /// The sites that its operator does without. A quota may keep the vouch from naming them.
     excused: Option<Vec<SiteId>>,
     patients: Vec<Pseudonym>,
@@ -61,12 +61,14 @@ impl Recovery {
         let roster = roster_in(core.settings.incarnation.site, &welcome.roster);
         let halted = welcome.halted;
         let restoring = Restoring::begin(core, halted || !history.is_consistent());
+        let stands = core.memory.has_unknown_loss;
+        let has_unknown_loss = (stands || history.may_lack_write_off(core)).then_some(stands);
         Self {
             endorsement: history.endorsement(core),
             history,
             halted,
             roster,
-            has_unknown_loss: core.memory.has_unknown_loss,
+            has_unknown_loss,
             excused: (core.recovery.clone())
                 .filter(|excused| halted && !excused.is_empty() && !core.is_removed()),
             patients: strays,
@@ -99,7 +101,11 @@ impl Recovery {
     pub(super) fn take_consent(&mut self, core: &mut Core) -> bool {
         if !self.halted || matches!(self.step, Step::Vouching(_)) {
             return false;
-        } else if matches!(self.step, Step::Vouched) {
+        }
+        if core.is_removed() {
+            self.endorsement = self.history.endorsement(core);
+        }
+        if matches!(self.step, Step::Vouched) {
             self.call_next(core);
         }
         true
@@ -122,6 +128,7 @@ impl Recovery {
         match (message, &self.step) {
             (ToSite::Head { head, proof }, _) => return self.history.extend(core, head, &proof),
             (ToSite::Awaiting(sites), _) => core.trouble = Some(Trouble::LacksCopies(sites)),
+            (ToSite::UnknownLoss, _) if self.history.may_lack_write_off(core) => {}
             (ToSite::UnknownLoss, _) => core.set_unknown_loss(true),
             (ToSite::QuotasUsedUp(quotas), _) => core.quotas_used_up = quotas,
             (ToSite::Configured(signed), _) => core.configure(signed)?,
@@ -166,8 +173,8 @@ impl Recovery {
         self.step = Step::Restoring(id);
         let call = if let Some(excused) = self.excused.take() {
             Call::Excuse(excused)
-        } else if std::mem::take(&mut self.has_unknown_loss) {
-            Call::NoteUnknownLoss(true)
+        } else if let Some(stands) = self.has_unknown_loss.take() {
+            Call::NoteUnknownLoss(stands)
         } else if !self.patients.is_empty() {
             let pseudonyms = take_some(&mut self.patients);
             self.roster.extend(

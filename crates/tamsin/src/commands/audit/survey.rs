@@ -51,6 +51,10 @@ fn place(is_mirror: bool, path: &str) -> Place {
         [_, "probe"] | ["records", "give-up-unreadable"] => Place::Mark,
         ["records", _] => Place::Segment,
         ["office", name] if is_trail(name) => Place::Bookkeeping,
+        [
+            "office",
+            "configuration" | "configuration.spare" | "configuration.new",
+        ] => Place::Bookkeeping,
         ["office", folder] if is_set_aside(folder) => Place::Folder,
         ["office", _, name] if is_trail(name) => Place::Bookkeeping,
         ["workers"] => Place::Folder,

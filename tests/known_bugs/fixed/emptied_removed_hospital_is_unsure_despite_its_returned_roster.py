@@ -1,10 +1,6 @@
-"""A removed hospital is switched off, the ledger is lost, and the keepers give its signed roster back. The hospital then starts with an empty `data/`, as the guide allows, to attest.
-From then on the erasures of all hospitals' patients name it in `unsure_sites`, and `tamsin verify` exits with 4: "site-4 had lost records and could not say whose". The ledger knows exactly whose. A write-off of all at site-4 ends that for later erasures.
-
-Promise 166 (only its own patients' erasures depend on a removed hospital) and 45. A near relative of efa498a0's bug.
-Cause: its welcome says `vouched: false` for a returned roster too (`knows_roster`), so the empty site notes an unknown loss, and the hubs heed that although the roster is final and whole.
-Right: a removed hospital whose roster has returned is not unsure.
-d5d8d780 has no copy of the roster, so the doubt is right there. With `control`, it starts with its data."""
+"""A removed hospital is switched off, the ledger is lost, and the keepers give its roster back. The hospital then starts with an empty `data/`.
+The erasure of another hospital's patient must not name it as unsure (promises 45 and 166).
+With `control`, it starts with its data."""
 
 import sys
 import time

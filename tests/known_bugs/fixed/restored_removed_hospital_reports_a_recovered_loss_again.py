@@ -1,8 +1,5 @@
 """A removed hospital is backed up. The ledger is lost and recovered, with that hospital's consent. Later only that hospital is restored from its backup.
-It says again that the ledger has lost entries, and cannot be audited until its operator runs `tamsin recover` once more.
-Promise 52: the operator only recovers a lost ledger.
-Likely cause: a member accepts the recovered history by its own earlier endorsement, and a removed hospital gives none (crates/protocol/src/site/recovery/history.rs).
-Right: it catches up as a member does.
+It must catch up without another `tamsin recover` (promise 52).
 With `control`, the hospital is still a member."""
 
 import sys

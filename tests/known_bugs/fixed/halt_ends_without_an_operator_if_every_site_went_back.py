@@ -1,8 +1,5 @@
-"""The hub and the only site are restored from one backup, with no reboot. The site shows that the ledger has lost entries, which halts it.
-A lease later the site serves again, although nobody has run `tamsin recover`.
-Promise 175: once a site shows a loss, nothing is served until operators recover the ledger.
-Cause: a hub asks for consent only if it lacks the head on the site's disk (crates/protocol/src/hub/leader/welcome.rs). Here only the site's witness has the lost head.
-Right: a site whose witness shows the loss waits for its operator too.
+"""The hub and the only site are restored from one backup, with no reboot, so that only the site's witness shows the loss.
+Nothing may be served until somebody runs `tamsin recover` (promise 175).
 With `control`, only the hub is restored."""
 
 import sys

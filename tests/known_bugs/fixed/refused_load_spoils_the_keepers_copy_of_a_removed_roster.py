@@ -1,10 +1,6 @@
-"""The hub is stopped for its backup while a load at site-4 waits, so that load gets 503, and site-4 later takes its patient off the roster. Site-4 is then removed and switched off,
-and the keepers save its roster. The hub is restored from that backup and recovered. No erasure completes until site-4 runs again, not even of a patient whom it never held.
-
-Promise 166, and guarantees.md: "The keepers have the roster of a removed hospital". The fixes efa498a0 and 7150419f do not fit together.
-Cause: `Parts::take_if_whole` (hub/recovery/returning_rosters.rs) only adds to the ledger's roster, which still has the patient whose `Unenrol` is lost, so the root never matches.
-Right: the keepers' signed roster replaces the ledger's, or it is enough that the ledger has all of it.
-d5d8d780 waits for every removed hospital. With `control`, the load is not sent."""
+"""The hub is backed up while a load at site-4 waits, and that load is then refused. Site-4 is removed and switched off, and the hub is restored and recovered.
+The erasure of another hospital's patient must complete without site-4 (promise 166).
+With `control`, the load is not sent."""
 
 import sys
 import threading

@@ -1,0 +1,32 @@
+//! Keeps a halt from ending before some operator has consented to the recovery.
+//!
+//! A site whose disk has a lost head waits for its own operator. But every member's disk may have gone back
+//! with the ledger, so that only a witness or a removed hospital shows the loss. Therefore no member is
+//! welcomed in a halt until the operator of any one of them has consented.
+
+use crate::{Hello, SiteId, State};
+
+#[derive(Default)]
+pub(in crate::hub) struct Consent {
+    is_given: bool,
+}
+
+impl Consent {
+    /// Whether `site` cannot be welcomed yet.
+    pub(in crate::hub) fn is_awaited_by(&self, state: &State, site: SiteId) -> bool {
+        state.is_halted() && state.belongs(site) && !self.is_given
+    }
+
+    pub(in crate::hub) fn hear(&mut self, state: &State, hello: &Hello) {
+        if !self.is_awaited_by(state, hello.incarnation.site) {
+            return;
+        }
+        // Either of these shows that an earlier leader has heard the consent.
+        let was_welcomed = hello
+            .head
+            .is_some_and(|signed| signed.head.epoch == state.epoch());
+        let members = state.governance().membership().present();
+        let has_begun = state.awaited().count() < members.count();
+        self.is_given |= hello.recovering || was_welcomed || has_begun;
+    }
+}
