@@ -207,6 +207,9 @@ pub(crate) struct Oracle {
     /// By site: erased patients whom a backup has brought back. The site must purge them before it
     /// takes part.
     pub restored: Vec<Patients>,
+    /// By site: the patients of its last restored disk whom it had attested before that restore, and has
+    /// not enrolled since. Their requests may have been out of every ledger's reach at that moment.
+    attested_before_restore: Vec<Patients>,
     /// By site: patients whose enrolment the ledger has lost with no copy at hand, and has yet to
     /// be told of again. Each of [`Told::claims`] has its own, so that what excuses an early
     /// `purged_at` excuses no `complete`.
@@ -261,6 +264,7 @@ impl Oracle {
             enrolled: (0..scenario.sites).map(stays::at).collect(),
             retrained: vec![Patients::default(); scenario.sites],
             restored: vec![Patients::default(); scenario.sites],
+            attested_before_restore: vec![Patients::default(); scenario.sites],
             forgotten: vec![Default::default(); scenario.sites],
             missed: vec![Default::default(); scenario.sites],
             is_unexposed_copy: false,
@@ -450,6 +454,12 @@ impl Oracle {
         if let Some(&said) = self.said_at[..size as usize].last() {
             self.reportable.add(said);
         }
+    }
+
+    /// A site's disk has been replaced by one with these `traces`.
+    pub fn restore_disk(&mut self, site: usize, traces: Patients) {
+        self.restored[site] = traces & self.promised.accepted;
+        self.attested_before_restore[site] = traces & self.retrained[site];
     }
 
     /// The ledger has gone back to these entries.
@@ -658,7 +668,14 @@ impl Oracle {
             }
             Event::Enrol {
                 site, pseudonyms, ..
-            } => self.enrolled[index(site)] |= pseudonyms.iter().copied().collect(),
+            } => {
+                let (site, patients): (_, Patients) =
+                    (index(site), pseudonyms.iter().copied().collect());
+                self.enrolled[site] |= patients;
+                self.restored[site] |=
+                    patients & self.attested_before_restore[site] & self.in_ledger.complete;
+                self.attested_before_restore[site] -= patients;
+            }
             Event::Enact(ballot) => {
                 counts.joint_decisions += u64::from(ballot.approvals.len() > 1);
                 if let Change::Remove(site) = &ballot.proposal.change {

@@ -39,7 +39,7 @@ impl World<'_> {
         self.disks[site].recovery_log.memory.may_be_old = true;
         // Its machine is rebooted too, or else its witness would show what the disk has lost.
         self.disks[site].recovery_log.memory.witnessed = None;
-        oracle.restored[site] = self.disks[site].traces() & oracle.promised.accepted;
+        oracle.restore_disk(site, self.disks[site].traces());
         self.env.note(format_args!(
             "its disk now holds {:?}",
             self.disks[site].held
