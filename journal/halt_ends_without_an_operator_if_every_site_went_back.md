@@ -17,6 +17,7 @@
 
 **The tests.** `consent` in `crates/protocol`, `test_a_loss_that_only_a_removed_hospital_shows_waits_for_an_operator_too`, and [its script](../tests/known_bugs/fixed/halt_ends_without_an_operator_if_every_site_went_back.py). All were seen to fail without the fix.
 `recover_from` in `tests/test_restored_copies.py` again demands the halt in the site's status. The simulator's operator answers the new request for consent as it does the others.
+Four tests of `recovery` and two of `succession` had relied on such a halt ending by itself. Each now demands that the status asks for consent, and gives it. Their faults and other assertions are unchanged.
 
 **A seed that then failed.** The wait gave seed 900000067 another path, which showed an error of the oracle. A backup brought back a patient whom its site had purged and attested, at a moment when the recovery had yet to take the request back.
 So the oracle did not count her as restored, and called it a breach when the site listed her again, just before purging her. It now counts such a patient as restored from that listing on, if her erasure is complete. The site must still purge her before it takes part.

@@ -827,6 +827,7 @@ async fn a_site_that_goes_back_to_the_same_moment_as_the_ledger_says_so() -> Res
         region.roll_back(node, snapshot)?;
     }
     region.start_all().await?;
+    recover_when_asked(&region).await?;
     for (site, lacks_records) in [(region.site(1), false), (region.site(2), true)] {
         region.answers(site).await?;
         assert_eq!(site.status().await?.records_missing, lacks_records);
@@ -848,6 +849,7 @@ async fn a_site_that_is_emptied_while_the_ledger_goes_back_says_so() -> Result<(
     region.restore("hub-1", &backup)?;
     region.wipe("site-2")?;
     region.start_all().await?;
+    recover_when_asked(&region).await?;
     let patients = [stay[0].patient.clone()];
     let asked = retry(PATIENCE, || site.missing(&patients)).await?;
     assert_eq!((asked.missing, asked.may_lack_anyone), (vec![true], true));
@@ -871,6 +873,7 @@ async fn a_request_that_goes_back_with_the_ledger_leaves_a_mark_in_the_trail() -
         region.roll_back(node, snapshot)?;
     }
     region.start_all().await?;
+    recover_when_asked(&region).await?;
     eventually("a mark in the trail", PATIENCE, || async {
         let events = region.site(2).latest_events(None).await?.events;
         ensure!(
@@ -918,6 +921,18 @@ async fn is_stamped(region: &Region, site: &str) -> Result<()> {
         Ok(())
     })
     .await
+}
+
+/// Only the second site's witness shows the loss, and the halt must still wait for an operator.
+async fn recover_when_asked(region: &Region) -> Result<()> {
+    eventually("the first site to ask for consent", PATIENCE, || async {
+        let trouble = region.site(1).status().await?.trouble;
+        ensure!(trouble.is_some_and(|text| text.contains("no operator has consented")));
+        Ok(())
+    })
+    .await?;
+    tamsin(region.dir(), "recover site-1").succeeds();
+    Ok(())
 }
 
 #[tokio::test]
@@ -1033,6 +1048,7 @@ async fn a_patient_whom_only_a_mirror_remembers_is_found() -> Result<()> {
     region.start("site-1")?;
     let ids = erase(region.site(1), &[stay.patient]).await?;
     region.start("site-2")?;
+    recover_when_asked(&region).await?;
     let outcome = complete(region.site(1), &ids).await?[0].outcome;
     assert_eq!(outcome, Some(Outcome::Erased));
     Ok(())

@@ -116,6 +116,9 @@ async fn two_hospitals_that_were_given_one_number_keep_their_patients_apart() ->
     run("join ../refused --invitation ../file").fails(3, "nobody is admitted until site-1");
     run("remove site-2 site-1 --yes").succeeds();
     let lakeside = admit(&cluster, "site-2", "--new").await?;
+    // Lakeside runs in Riverside's former folder, whose witness shows that something was lost.
+    trouble(&lakeside, "no operator has consented").await?;
+    run("recover site-2").succeeds();
     assert_eq!(lakeside.name(), "site-3");
     load(&lakeside, &["123,1,70", "124,1,60"]).await?;
 
@@ -177,6 +180,9 @@ async fn all_that_followed_a_displaced_newcomer_is_recovered() -> Result<()> {
     }
     run("remove site-2 site-1 --yes").succeeds();
     let lakeside = admit(&cluster, "site-2", "--new").await?;
+    // Lakeside runs in Riverside's former folder, whose witness shows that something was lost.
+    trouble(&lakeside, "no operator has consented").await?;
+    run("recover site-2").succeeds();
     load(&lakeside, &["1,1,50"]).await?;
 
     for node in ["site-1", "riverside", "quayside"] {
