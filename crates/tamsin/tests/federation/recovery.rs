@@ -826,8 +826,9 @@ async fn a_site_that_goes_back_to_the_same_moment_as_the_ledger_says_so() -> Res
         region.kill(node);
         region.roll_back(node, snapshot)?;
     }
-    region.start_all().await?;
+    region.start_stopped()?;
     recover_when_asked(&region).await?;
+    region.ready().await?;
     for (site, lacks_records) in [(region.site(1), false), (region.site(2), true)] {
         region.answers(site).await?;
         assert_eq!(site.status().await?.records_missing, lacks_records);
@@ -848,8 +849,9 @@ async fn a_site_that_is_emptied_while_the_ledger_goes_back_says_so() -> Result<(
     nodes.iter().for_each(|node| region.kill(node));
     region.restore("hub-1", &backup)?;
     region.wipe("site-2")?;
-    region.start_all().await?;
+    region.start_stopped()?;
     recover_when_asked(&region).await?;
+    region.ready().await?;
     let patients = [stay[0].patient.clone()];
     let asked = retry(PATIENCE, || site.missing(&patients)).await?;
     assert_eq!((asked.missing, asked.may_lack_anyone), (vec![true], true));
@@ -872,8 +874,9 @@ async fn a_request_that_goes_back_with_the_ledger_leaves_a_mark_in_the_trail() -
         region.kill(node);
         region.roll_back(node, snapshot)?;
     }
-    region.start_all().await?;
+    region.start_stopped()?;
     recover_when_asked(&region).await?;
+    region.ready().await?;
     eventually("a mark in the trail", PATIENCE, || async {
         let events = region.site(2).latest_events(None).await?.events;
         ensure!(
