@@ -21,7 +21,7 @@ A review of d5d8d780 listed these beside the bugs that had scripts. A verdict re
 
 A later test noted two things. A list's reader misjudged some headers, trailers and last ids, which is [fixed](further_headers_and_trailers_count_as_patients.md).
 
-Seven further leads were tried on real processes.
+Seven further leads were tried, all but the one about `HDR1001` on real processes.
 
 | lead | verdict |
 |---|---|

@@ -52,7 +52,7 @@ def test_known_bug(script: Path) -> None:
         if done.returncode == 1 and verdict.startswith("BUG"):
             raise BugShown(verdict)
         print(done.stdout, done.stderr)
-    assert done.returncode == 0, f"the script did not reach its check: {verdict}"
+        assert done.returncode == 0, f"the script did not reach its check: {verdict}"
 
 
 def test_each_open_bug_is_among_the_known_issues() -> None:

@@ -809,6 +809,7 @@ impl Oracle {
         // Not before now: a job that was under way may yet write a checkpoint, which the purge then
         // deletes.
         self.restored[site] &= disk.traces();
+        self.attested_before_restore[site] &= disk.traces();
         let mut gone = self.promised;
         if self.rolled_back {
             gone.purged &= self.in_ledger.purged;

@@ -1,0 +1,35 @@
+"""Backs up every node of a federation, and restores them all."""
+
+import shutil
+import time
+from pathlib import Path
+
+from common import reboot
+from harness import Cluster, scratch
+from lost_ledger_steps import back_up, restore
+
+
+def back_up_all(c: Cluster) -> dict[str, Path]:
+    c.settle()
+    time.sleep(3)
+    c.kill(*c.nodes)
+    taken = {node: back_up(c, node) for node in c.nodes}
+    c.start(*c.nodes)
+    c.settle()
+    return taken
+
+
+def restore_all(c: Cluster, taken: dict[str, Path]) -> None:
+    """By the runbook, which keeps each site's trail."""
+    time.sleep(2)
+    c.kill(*c.nodes)
+    for node, backup in taken.items():
+        office = node in c.sites and shutil.move(c.dir / node / "data/office", scratch())
+        restore(c, node, backup)
+        if office:
+            shutil.move(c.dir / node / "data/office", Path(office) / "restored-9")
+            shutil.move(office, c.dir / node / "data/office")
+    reboot(c, *c.nodes)
+    c.start(*c.nodes)
+    c.settle()
+    time.sleep(5)
