@@ -528,7 +528,7 @@ impl Lineage {
         })
     }
 
-    fn soundness(&self) -> Soundness {
+    pub(super) fn soundness(&self) -> Soundness {
         let members = self.shards().map(|shard| self.member(shard));
         let judge = |examiner| self.verdicts.soundness(members, examiner, self.plan.budget);
         self.plan.learner.examiner().map(judge).unwrap_or_default()

@@ -169,12 +169,14 @@ impl Lineages {
 
     /// The model in service under the federation's layout, if the site's own leads and leaves it too few
     /// members to answer. A layout that was held back leads after the disk is lost, for one.
+    /// One that has outgrown the budget is trimmed instead, and the status names the remedy.
     fn fallback(&self) -> Option<TrainingPlan> {
         let (serving, leading) = (&self.plans.serving, self.leading());
         let layout = self.plans.planned_layout?;
         let is_needed = layout != serving.layout
             && leading.is_of(serving, self.keep)
-            && leading.refusal_under(serving).is_some();
+            && leading.refusal_under(serving).is_some()
+            && !leading.soundness().exceeds_budget;
         is_needed.then(|| TrainingPlan {
             layout,
             ..serving.clone()
