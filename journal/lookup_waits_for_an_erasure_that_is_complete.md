@@ -8,4 +8,7 @@
 
 **The fix.** The hub waits for the stage that the reply will report.
 
+**It was too costly at first.** The hub built a whole status for each identifier with a lost completion. An independent test of the fix then held the leader for 2 s with one lookup of 10,000 linked identifiers.
+The stage now follows from the completion alone. That test's script times a lookup, so we ran it again by hand, and did not keep it.
+
 **The test.** [The finder's script](../tests/known_bugs/fixed/lookup_waits_for_an_erasure_that_is_complete.py), which fails with 50c21acd.

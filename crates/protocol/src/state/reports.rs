@@ -98,12 +98,13 @@ impl State {
     /// The stage in that status, as it is reported. This is cheap enough to ask at every step.
     pub fn reported_stage(&self, pseudonym: Pseudonym) -> Option<Stage> {
         let erased = self.erasures.locate(pseudonym)?;
-        let has_lost_steps = self.earlier_completion(pseudonym).is_some()
-            || self.standing_steps(erased).fenced_ms.is_some();
-        match has_lost_steps {
-            true => Some(self.status(pseudonym)?.as_reported().stage),
-            false => self.erasures.stage(erased),
+        if self.earlier_completion(pseudonym).is_some() {
+            return Some(Stage::Complete);
         }
+        Some(match self.erasures.stage(erased)? {
+            Stage::Accepted if self.standing_steps(erased).fenced_ms.is_some() => Stage::Fenced,
+            stage => stage,
+        })
     }
 
     /// What is left of the person whom the erasure of `pseudonym` belongs to.
