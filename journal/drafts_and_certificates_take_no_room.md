@@ -6,11 +6,13 @@
 
 **The cause.** These calls took room only for what the caller had sent. But each list fetches every waiting link, and a certificate grows with the hospitals and the person's identifiers. At two hospitals, it had 19 kB for one identifier and 965 kB for 64.
 
-**The fix.** Listing the drafts takes room for their links, and opening or deciding a list takes room for its patients. Calls that only refresh the site's copy of the links share one fetch. A call for certificates takes room for as much evidence as the last one had, and for the true size before it writes any.
+**The fix.** Listing the drafts takes room for their links, and opening or deciding a list takes room for its patients. A call for certificates takes room for as much evidence as the last one had, and for the true size before it writes any.
 
 **What else was weighed.** Fewer places would have refused many small calls for the sake of a few large ones. Pages would have changed the reply that clients know.
 
-**The cost, and what is left.** Large calls take turns, and get 503 after 20 s or if the site lacks the memory. Room is first taken by the last known size, so the first calls after a restart or a sudden growth fetch their links before they have room for them. Then 300 callers all got 503. [That](../tests/known_bugs/model/first_lists_of_drafts_fetch_before_they_have_room.py) is an expected failure, and no fix has been tried.
+**The cost, and what is left.** Large calls take turns, and get 503 after 20 s or if the site lacks the memory.
+
+**The first lists of drafts** took room by the last known size, so after a restart or a sudden growth each fetched its links before it had room for them. Then 300 callers all got 503. Now one task fetches the links for everybody (`api/src/fetches.rs`), and a caller copies them only once it has room. A list waits for a fetch that began after it, so it can wait for two. [The script](../tests/known_bugs/fixed/first_lists_of_drafts_fetch_before_they_have_room.py) failed until then.
 
 The identifiers that other links add to a listed draft are not counted. We wrote that, and dropped it since we could not show a fault: a site with 300 MiB to spare outlasted 300 callers, with 1,500 drafts of 30 identifiers each.
 

@@ -15,9 +15,9 @@ use tamsin_site::Site;
 use tokio::sync::{Mutex, Notify, RwLock, watch};
 
 use crate::deposits::Deposits;
+use crate::fetches::Fetches;
 use crate::metrics::Requests;
 use crate::sign_in::SignIn;
-use crate::tries::Tries;
 
 /// What every route of a site can reach.
 pub type App = Arc<AppState>;
@@ -28,8 +28,8 @@ pub struct AppState {
     pub deposits: Deposits,
     /// The links in the drafts that the ledger keeps for this site, as last heard.
     pub waiting_links: watch::Sender<Vec<WaitingLink>>,
-    /// Whoever only wants those to be fresh takes this turn.
-    pub link_refreshes: (Tries, Mutex<()>),
+    /// Whoever wants those to be fresh waits for one of these.
+    pub link_fetches: Fetches,
     /// What is implausible about the records as a whole, once they have been looked at.
     pub implausible_records: watch::Sender<Option<Vec<Implausibility>>>,
     /// How far this process has copied the ledger's erasures into the audit trail.

@@ -13,6 +13,7 @@ mod contract;
 mod deposits;
 mod error;
 mod extract;
+mod fetches;
 mod hub;
 mod lane;
 pub mod list;
@@ -91,7 +92,7 @@ pub async fn serve(listener: TcpListener, site: Site) -> Result<(), Error> {
         deposits: deposits::Deposits::new(site.clone(), office.clone()),
         office,
         waiting_links: Default::default(),
-        link_refreshes: Default::default(),
+        link_fetches: Default::default(),
         implausible_records: Default::default(),
         list_turn: Default::default(),
         retention: Default::default(),

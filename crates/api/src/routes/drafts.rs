@@ -51,20 +51,30 @@ pub async fn list(
     Extension(pass): Extension<Pass>,
     Params(listing): Params<Listing>,
 ) -> Result<Json<Drafts>> {
-    let last_heard = app.waiting_links.borrow().len();
-    make_room(&pass, last_heard).await?;
-    let links = match fetch_links(&app).await {
+    let links = match app.link_fetches.next().await {
         // Its drafts of links have passed to the members, but its lists are still its own.
-        Err(Refusal::Site(tamsin_site::Error::Removed)) => Vec::new(),
-        links => links?,
+        Err(tamsin_site::Error::Removed) => Vec::new(),
+        Err(error) => return Err(error.into()),
+        Ok(()) => copy_links(&app, &pass).await?,
     };
-    make_room(&pass, links.len()).await?;
     app.deposits.ensure_fetched().await?;
     let lists = app.office.open_lists();
     let mut drafts = describe(&app, &links, listing.review).await?;
     drafts.extend(lists.iter().map(|(id, list)| of_list(id, list)));
     drafts.sort_by_key(|draft| draft.created_at);
     Ok(Json(Drafts { drafts }))
+}
+
+/// The waiting links, once the caller has room for them. More may arrive while it waits for that.
+async fn copy_links(app: &App, pass: &Pass) -> Result<Vec<WaitingLink>> {
+    loop {
+        let count = app.waiting_links.borrow().len();
+        make_room(pass, count).await?;
+        let links = app.waiting_links.borrow();
+        if links.len() <= count {
+            return Ok(links.clone());
+        }
+    }
 }
 
 /// Takes room for the work on so many links or identifiers.
@@ -556,24 +566,19 @@ pub fn waiting_ends(links: &[WaitingLink]) -> Vec<Pseudonym> {
 /// Keeps [`AppState::waiting_links`](crate::app::AppState::waiting_links) fresh, so that a status
 /// need not wait for a hub. If no hub answers, the last list stands.
 pub async fn watch_links(app: App) {
-    loop {
-        refresh(&app).await;
-        tokio::time::sleep(REFRESH_EVERY).await;
-    }
+    let fetch = || fetch_links(&app);
+    app.link_fetches.run(REFRESH_EVERY, fetch).await;
 }
 
 /// Tries once. Each try fetches every waiting link, so all who call at one moment share one.
 pub async fn refresh(app: &App) {
-    let (tries, turn) = &app.link_refreshes;
-    if let Some(_turn) = tries.begin(turn).await {
-        _ = fetch_links(app).await;
-    }
+    _ = app.link_fetches.next().await;
 }
 
-async fn fetch_links(app: &App) -> Result<Vec<WaitingLink>> {
+async fn fetch_links(app: &App) -> Result<(), tamsin_site::Error> {
     let links = app.site.waiting_links(None).await?;
-    app.waiting_links.send_replace(links.clone());
-    Ok(links)
+    app.waiting_links.send_replace(links);
+    Ok(())
 }
 
 /// Groups waiting links, which come in order of position, into their drafts.

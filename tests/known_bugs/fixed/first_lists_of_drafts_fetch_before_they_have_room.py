@@ -1,9 +1,5 @@
-"""Drafts of 49,000 links wait, and a site has not heard of them yet, as after a restart. 300 callers list the drafts at once,
-and they do not take turns. All of them get 503, unless the hub is quick enough to fill the site's memory.
-
-It loses no data.
-Cause: `list` (crates/api/src/routes/drafts.rs) takes room by the number of links that the site last heard of, and each caller fetches them all.
-Right: the callers share one fetch, or have room for it first.
+"""Drafts of 49,000 links wait, and a site has not heard of them yet, as after a restart. 300 callers list the drafts at once.
+They must take turns, so that some are answered and the site's memory stays bounded.
 
 With `control`, the drafts are listed once beforehand."""
 
