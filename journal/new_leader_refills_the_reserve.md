@@ -10,6 +10,8 @@
 
 **What else was weighed.** A new leader could have begun with empty reserves. That needs no event, but would refuse a registry's honest first list after any restart.
 
-**The cost, and what is left.** Restarting the hubs no longer frees a site that has used up its reserve. A new leader still fills the daily quotas, so that an honest request is taken at once, and forgets up to 67 MiB of the reserve. A hub whose clock is ahead credits that time. [The refill of the daily quotas](../tests/known_bugs/model/new_leader_fills_the_daily_quotas_again.py) is an expected failure, and no fix has been tried.
+**The daily quotas** were at first still filled again, so each new leader let a hospital add another day's worth. They now follow the same rule, with a note for each eighth that is spent (`Event::QuotaSpent`). The quota for recoveries is left out on purpose, since a recovery goes on without a site that cannot pay.
 
-**The test.** `a_new_leader_does_not_fill_the_reserve_again_but_an_operator_can_enlarge_it`. It was run only with the fix.
+**The cost, and what is left.** Restarting the hubs no longer frees a site that has used up its reserve or a quota. A new leader forgets up to 67 MiB of the reserve, and up to an eighth of each quota. A hub whose clock is ahead credits that time.
+
+**The tests.** `a_new_leader_does_not_fill_the_reserve_again_but_an_operator_can_enlarge_it` and the test after it were run only with the fixes. [The script](../tests/known_bugs/fixed/new_leader_fills_the_daily_quotas_again.py) failed until the second.

@@ -16,8 +16,8 @@ use crate::trail::{Deposit, TrailMark};
 use crate::{
     Account, Admission, Attestation, Commitment, Completion, CompletionDetail, Configuration,
     Coverage, Digest, Endorsement, ErasureRequest, FenceHolds, LogIndex, Manifest, Millis, Origin,
-    PairRemark, PatientLink, Pseudonym, Reach, Seal, SignedHead, SiteId, Slot, Start, TrainingPlan,
-    Vocabulary,
+    PairRemark, PatientLink, Pseudonym, Quota, Reach, Seal, SignedHead, SiteId, Slot, Start,
+    TrainingPlan, Vocabulary,
 };
 
 /// The first byte of an ordinary entry.
@@ -363,6 +363,12 @@ pub enum Event {
     UnexplainedNumbers { site: SiteId },
     /// Patients were linked or erased although nobody had looked for rewritings of their numbers.
     Unsearched,
+    /// `site` has spent so many `bytes` of a daily quota, and has yet to earn them back.
+    QuotaSpent {
+        site: SiteId,
+        quota: Quota,
+        bytes: u64,
+    },
 }
 
 /// The terms on which a federation starts.

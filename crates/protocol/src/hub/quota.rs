@@ -3,8 +3,8 @@
 //! A site has a daily quota for each kind of work. It can spend a whole day's at once, and earns that
 //! back evenly over a day. Some honest work comes in far larger bursts, such as a national registry's
 //! first list. What a day's quota cannot pay for of such work comes from the site's *reserve*, which
-//! is earned back over a year. The ledger is told what has been spent of a reserve, so a new leader
-//! fills only the daily quotas again.
+//! is earned back over a year. The ledger is told what has been spent of each, so a new leader
+//! fills none of them again, except the quota for recoveries.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,6 +14,8 @@ use crate::{Event, Millis, Quota, SiteId, State};
 pub(super) const OVERHEAD_BYTES: usize = 128;
 const DAY_MS: Millis = 24 * 3_600_000;
 const YEAR_MS: Millis = 365 * DAY_MS;
+/// The ledger is told whenever a site has spent another eighth of a daily quota.
+const DAILY_STEP_MS: Millis = DAY_MS / 8;
 /// A quota counts as used up for this long after the refused work has become affordable. Otherwise a
 /// site that spends each byte as soon as it has earned it would look well between two refusals.
 const LINGER_MS: Millis = 60_000;
@@ -88,9 +90,42 @@ impl Purpose {
 #[derive(Default)]
 struct Debt {
     repaid_at: Millis,
+    /// The same, by what the ledger says.
+    noted: Millis,
 }
 
 impl Debt {
+    /// What is left of `bytes` that were spent `age_ms` ago, if `size_bytes` are earned in `period_ms`.
+    /// An operator may have changed that size since.
+    fn inherited(
+        now: Millis,
+        bytes: u64,
+        age_ms: Millis,
+        size_bytes: u64,
+        period_ms: Millis,
+    ) -> Self {
+        let cost_ms = cost_ms(bytes as usize, size_bytes, period_ms);
+        let repaid_at = now + cost_ms.min(period_ms).saturating_sub(age_ms);
+        Self {
+            repaid_at,
+            noted: repaid_at,
+        }
+    }
+
+    /// The bytes that are owed, if the ledger's figure is short by `step_ms` or more.
+    fn bytes_to_note(
+        &self,
+        now: Millis,
+        step_ms: Millis,
+        size_bytes: u64,
+        period_ms: Millis,
+    ) -> Option<u64> {
+        (self.repaid_at >= now.max(self.noted) + step_ms).then(|| {
+            let debt_ms = u128::from(self.repaid_at - now);
+            (debt_ms * u128::from(size_bytes) / u128::from(period_ms)) as u64
+        })
+    }
+
     /// Adds `cost_ms` if that stays within `credit_ms`. Otherwise, returns when it would.
     fn add(&mut self, now: Millis, cost_ms: Millis, credit_ms: Millis) -> Result<(), Millis> {
         let debt_ms = self.repaid_at.saturating_sub(now).saturating_add(cost_ms);
@@ -112,8 +147,7 @@ pub(super) struct Quotas {
     allowance: Allowance,
     daily: BTreeMap<(SiteId, Quota), Debt>,
     reserves: BTreeMap<SiteId, Debt>,
-    /// When each reserve will be repaid, by what the ledger says. Nothing until that has been read.
-    noted: Option<BTreeMap<SiteId, Millis>>,
+    has_inherited: bool,
     /// The quotas that have refused something, and until when each counts as used up.
     used_up_until: BTreeMap<(SiteId, Quota), Millis>,
     /// The sites whose entries there have come or gone since they were last told.
@@ -126,7 +160,7 @@ impl Quotas {
             allowance,
             daily: BTreeMap::new(),
             reserves: BTreeMap::new(),
-            noted: None,
+            has_inherited: false,
             used_up_until: BTreeMap::new(),
             untold: BTreeSet::new(),
         }
@@ -134,33 +168,48 @@ impl Quotas {
 
     /// Takes over what earlier leaders have noted, unless this one has done so already.
     pub(super) fn inherit(&mut self, state: &State, now: Millis, wall_ms: u64) {
-        if self.noted.is_some() {
+        if std::mem::replace(&mut self.has_inherited, true) {
             return;
         }
-        let noted = self.noted.insert(BTreeMap::new());
-        for (site, spent) in state.spent_reserves() {
-            // An operator may have changed the size of the reserve since.
-            let cost_ms = cost_ms(spent.bytes as usize, self.allowance.reserve_bytes, YEAR_MS);
-            let earned_ms = wall_ms.saturating_sub(spent.time_ms);
-            let repaid_at = now + cost_ms.min(YEAR_MS).saturating_sub(earned_ms);
-            self.reserves.insert(site, Debt { repaid_at });
-            noted.insert(site, repaid_at);
+        let Allowance {
+            daily_bytes,
+            reserve_bytes,
+        } = self.allowance;
+        for (&site, spent) in state.spent_reserves() {
+            let age_ms = wall_ms.saturating_sub(spent.time_ms);
+            let debt = Debt::inherited(now, spent.bytes, age_ms, reserve_bytes, YEAR_MS);
+            self.reserves.insert(site, debt);
+        }
+        for (&quota, spent) in state.spent_quotas() {
+            let age_ms = wall_ms.saturating_sub(spent.time_ms);
+            let debt = Debt::inherited(now, spent.bytes, age_ms, daily_bytes, DAY_MS);
+            self.daily.insert(quota, debt);
         }
     }
 
-    /// An event for each site that has spent a day's share of its reserve since the ledger was told.
+    /// An event for each reserve of which a day's share has been spent since the ledger was told, and
+    /// for each daily quota of which an eighth has.
     pub(super) fn take_notes(&mut self, state: &State, now: Millis) -> Vec<Event> {
-        let (mut notes, all_noted) = (Vec::new(), self.noted.get_or_insert_default());
-        for (&site, &Debt { repaid_at }) in &self.reserves {
-            let noted = all_noted.entry(site).or_default();
-            let debt_ms = u128::from(repaid_at.saturating_sub(now));
-            let bytes =
-                (debt_ms * u128::from(self.allowance.reserve_bytes) / u128::from(YEAR_MS)) as u64;
-            let note = Event::ReserveSpent { site, bytes };
-            if repaid_at >= now.max(*noted) + DAY_MS && state.may_hold(&note) {
-                *noted = repaid_at;
-                notes.push(note);
-            }
+        let Allowance {
+            daily_bytes,
+            reserve_bytes,
+        } = self.allowance;
+        let reserves = self.reserves.iter_mut().filter_map(|(&site, debt)| {
+            let bytes = debt.bytes_to_note(now, DAY_MS, reserve_bytes, YEAR_MS)?;
+            Some((debt, Event::ReserveSpent { site, bytes }))
+        });
+        let daily = self.daily.iter_mut().filter_map(|(&(site, quota), debt)| {
+            let bytes = debt.bytes_to_note(now, DAILY_STEP_MS, daily_bytes, DAY_MS)?;
+            // A second recovery must not go without a site because of what the first has cost it.
+            (quota != Quota::Recovery).then_some((debt, Event::QuotaSpent { site, quota, bytes }))
+        });
+        let mut notes = Vec::new();
+        for (debt, note) in reserves
+            .chain(daily)
+            .filter(|(_, note)| state.may_hold(note))
+        {
+            debt.noted = debt.repaid_at;
+            notes.push(note);
         }
         notes
     }

@@ -191,9 +191,10 @@ pub struct State {
     keepers_word: KeepersWord,
     /// See [`Event::LinksToShow`].
     unshown_trails: BTreeSet<SiteId>,
-    spent_reserves: BTreeMap<SiteId, reserves::SpentReserve>,
+    spent_reserves: BTreeMap<SiteId, reserves::Spent>,
     /// See [`Event::UnexplainedNumbers`].
     sites_with_unexplained_numbers: BTreeSet<SiteId>,
+    spent_quotas: BTreeMap<(SiteId, crate::Quota), reserves::Spent>,
     position_times: position_times::PositionTimes,
 }
 
@@ -274,6 +275,7 @@ impl State {
             keepers_word: KeepersWord::default(),
             unshown_trails: BTreeSet::new(),
             spent_reserves: BTreeMap::new(),
+            spent_quotas: BTreeMap::new(),
         };
         for &key in &genesis.sites {
             // A ledger that is new cannot be told from one that was lost whole.
@@ -481,6 +483,9 @@ impl State {
             Event::Judge(count) => self.erasures.judge(log_index, *count),
             &Event::ReserveSpent { site, bytes } => {
                 self.note_spent_reserve(now.time_ms, site, bytes)
+            }
+            &Event::QuotaSpent { site, quota, bytes } => {
+                self.note_spent_quota(now.time_ms, (site, quota), bytes)
             }
             Event::HoldFences => self.hold_fences(),
             Event::ReleaseFences => self.release_fences(log_index),

@@ -7,7 +7,7 @@ impl Event {
     /// The first vocabulary that has this event. Every kind is listed, so that a new one must be placed.
     pub fn vocabulary(&self) -> Vocabulary {
         match self {
-            Self::ReserveSpent { .. } => Vocabulary::SECOND,
+            Self::ReserveSpent { .. } | Self::QuotaSpent { .. } => Vocabulary::SECOND,
             Self::Remarks(remarks) => {
                 let all = remarks.iter().map(|each| each.remark.vocabulary());
                 all.max().unwrap_or(Vocabulary::FIRST)

@@ -1,26 +1,32 @@
-//! What the sites have spent of their reserves, so that a new leader does not fill those again.
+//! What the sites have spent of their reserves and daily quotas, so that a new leader does not fill those again.
 
 use serde::{Deserialize, Serialize};
 
 use super::State;
-use crate::SiteId;
+use crate::{Quota, SiteId};
 
-/// The last [`Event::ReserveSpent`](crate::Event::ReserveSpent) of one site.
+/// The last [`ReserveSpent`](crate::Event::ReserveSpent) of one reserve, or the last
+/// [`QuotaSpent`](crate::Event::QuotaSpent) of one quota.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct SpentReserve {
+pub(crate) struct Spent {
     pub(crate) bytes: u64,
     pub(crate) time_ms: u64,
 }
 
 impl State {
-    pub(crate) fn spent_reserves(&self) -> impl Iterator<Item = (SiteId, SpentReserve)> {
-        self.spent_reserves
-            .iter()
-            .map(|(&site, &spent)| (site, spent))
+    pub(crate) fn spent_reserves(&self) -> impl Iterator<Item = (&SiteId, &Spent)> {
+        self.spent_reserves.iter()
+    }
+
+    pub(crate) fn spent_quotas(&self) -> impl Iterator<Item = (&(SiteId, Quota), &Spent)> {
+        self.spent_quotas.iter()
     }
 
     pub(super) fn note_spent_reserve(&mut self, time_ms: u64, site: SiteId, bytes: u64) {
-        self.spent_reserves
-            .insert(site, SpentReserve { bytes, time_ms });
+        self.spent_reserves.insert(site, Spent { bytes, time_ms });
+    }
+
+    pub(super) fn note_spent_quota(&mut self, time_ms: u64, quota: (SiteId, Quota), bytes: u64) {
+        self.spent_quotas.insert(quota, Spent { bytes, time_ms });
     }
 }

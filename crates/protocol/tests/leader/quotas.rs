@@ -82,6 +82,27 @@ fn a_new_leader_does_not_fill_the_reserve_again_but_an_operator_can_enlarge_it()
     assert!((6..=7).contains(&lists_taken(&mut script)));
 }
 
+#[test]
+fn a_new_leader_does_not_fill_the_daily_quota_again_but_an_operator_can_enlarge_it() {
+    let daily = |mebibytes: u64| Allowance {
+        daily_bytes: mebibytes << 20,
+        reserve_bytes: 0,
+    };
+    let mut batches = 0..;
+    let mut lists_taken = |script: &mut Script| {
+        let is_taken = |&batch: &_| is_taken(script, Call::erase(pseudonyms(batch, 1_000)));
+        batches.by_ref().take_while(is_taken).count()
+    };
+    let mut script = allowing(daily(1));
+    assert_eq!(lists_taken(&mut script), 6);
+    for _ in 0..2 {
+        script = restarted(daily(1), &script.entries);
+        assert_eq!(lists_taken(&mut script), 0);
+    }
+    let mut script = restarted(daily(2), &script.entries);
+    assert!((6..=7).contains(&lists_taken(&mut script)));
+}
+
 /// The allowance and the work are both a thousandth of the real ones.
 #[test]
 fn one_site_can_bring_a_nations_identifiers_and_requests_and_its_own_patients_in_one_day() {

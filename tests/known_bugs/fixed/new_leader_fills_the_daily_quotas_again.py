@@ -1,8 +1,5 @@
-"""A hospital uses up its daily quota for erasures. The hub is restarted, and the hospital can at once add a day's worth again.
-
-It breaks no promise, but each change of the leading hub lets one hospital add up to a day's quotas to every hub's disk.
-Cause: only the spent reserves are in the ledger (crates/protocol/src/hub/quota.rs).
-Right: a new leader knows about how much of each quota is spent.
+"""A hospital uses up its daily quota for erasures, and the hub is restarted.
+The new leader must know about how much of that quota is spent.
 
 With `control`, the hub is not restarted."""
 
