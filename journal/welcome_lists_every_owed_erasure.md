@@ -12,6 +12,8 @@ Each welcome also looked up every attested erasure whose row the sweep had not r
 
 **What else was weighed.** The welcome could have named only the oldest, with the rest to follow in the session. But a site takes its welcome for the whole truth, and would have offered a model as clean too early.
 
-**The cost, and what is left.** Each part takes a round trip. A site of d5d8d780 still gets one message, since it would forget the parts. `a_site_of_the_previous_release_is_told_in_parts_what_it_owes` is an expected failure.
+**The cost, and what is left.** Each part takes a round trip.
+
+**A site of d5d8d780** at first still got one message, since after a broken link it passes over the parts. But it reads them whenever its welcome has the configuration, so the leader now adds that after any part. Such a site also believes the last listing of a stay, so a stay that was sent as owed is left out of the list of all stays. It then judges its whole roster afresh. `a_site_of_the_previous_release_is_told_in_parts_what_it_owes` was an expected failure until then.
 
 **The tests.** `a_site_that_owes_much_is_told_in_parts_and_sent_nothing_else`, `owed_stays_that_come_in_parts_stay_owed` and `only_so_many_attested_erasures_are_left_to_the_sweep`. They were run only with the fix. No test has an attestation overtake the parts.

@@ -7,15 +7,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::roster_summary::{Listing, bucket_of, fingerprint};
 use crate::state::OwedListing;
-use crate::{Pseudonym, SiteId, State, StaysDigest, WireFormat};
+use crate::{Pseudonym, SiteId, State, StaysDigest};
 
 /// A part lists this many erasures.
 const PART_ERASURES: usize = 10_000;
 
 pub(super) struct OwedTransfer {
     site: SiteId,
-    /// After a broken link, a site of the previous release looks for its debts only in the welcome.
-    takes_parts: bool,
     /// The parts have covered the erasures before this index.
     next: usize,
     /// How many they have listed.
@@ -30,13 +28,14 @@ pub(super) struct OwedTransfer {
     pub(super) unsure: Vec<Listing>,
     /// The stays among the sent erasures, oldest first.
     stays: Vec<StaysDigest>,
+    /// The ids of those stays.
+    pub(super) sent_stays: BTreeSet<Pseudonym>,
 }
 
 impl OwedTransfer {
-    pub(super) fn new(site: SiteId, format: WireFormat) -> Self {
+    pub(super) fn new(site: SiteId) -> Self {
         Self {
             site,
-            takes_parts: format > WireFormat::PREVIOUS,
             next: 0,
             sent: 0,
             is_overtaken: false,
@@ -44,11 +43,12 @@ impl OwedTransfer {
             earlier_changes: BTreeSet::new(),
             unsure: Vec::new(),
             stays: Vec::new(),
+            sent_stays: BTreeSet::new(),
         }
     }
 
     pub(super) fn has_part(&self, state: &State) -> bool {
-        self.takes_parts && self.unsent(state).nth(PART_ERASURES).is_some()
+        self.unsent(state).nth(PART_ERASURES).is_some()
     }
 
     /// Returns nothing once the rest can go in the welcome. The site has divided its roster into so
@@ -59,13 +59,13 @@ impl OwedTransfer {
         buckets: usize,
         unsure: &BTreeSet<Pseudonym>,
     ) -> Option<Vec<Listing>> {
-        let next = self.unsent(state).nth(PART_ERASURES);
-        let next = next.filter(|_| self.takes_parts)?;
+        let next = self.unsent(state).nth(PART_ERASURES)?;
         let part = Vec::from_iter(self.rest(state).take(PART_ERASURES));
         (self.next, self.sent) = (next, self.sent + part.len());
         for &OwedListing { listing, counted } in &part {
             let (id, _) = listing;
             self.stays.extend(id.is_stay().then(|| StaysDigest::of(id)));
+            self.sent_stays.extend(id.is_stay().then_some(id));
             if unsure.contains(&id) {
                 self.unsure.push(counted);
                 continue;
@@ -111,10 +111,7 @@ impl OwedTransfer {
 
     /// Frees what was kept of the parts.
     pub(super) fn finish(&mut self) {
-        *self = Self {
-            takes_parts: self.takes_parts,
-            ..Self::new(self.site, WireFormat::PREVIOUS)
-        };
+        *self = Self::new(self.site);
     }
 
     fn unsent(&self, state: &State) -> impl Iterator<Item = usize> {

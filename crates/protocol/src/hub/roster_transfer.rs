@@ -38,6 +38,7 @@ pub(super) struct RosterTransfer {
     pub(super) owed: OwedTransfer,
     /// Whether a part is on its way. Only one is, so that no queue builds up on a narrow link.
     pub(super) is_part_under_way: bool,
+    pub(super) has_sent_part: bool,
 }
 
 /// How a site's copy differs from the ledger.
@@ -65,6 +66,7 @@ impl RosterTransfer {
             stays,
             owed,
             is_part_under_way: false,
+            has_sent_part: false,
         }
     }
 
@@ -91,7 +93,7 @@ impl RosterTransfer {
         }
         let owed_stays = self.owed.stays(state);
         if let Some(stays) = self.stays.take_part(state, &owed_stays) {
-            return Step::Part(stays);
+            return Step::Part(self.without_owed(stays));
         }
         // After parts, this also finds whatever has changed since they were sent.
         let Difference { stale, named } = self.compare(state);
@@ -107,7 +109,7 @@ impl RosterTransfer {
         listings.extend(named);
         let stays = self.stays.rest(state, &owed_stays);
         let omits_stays = stays.is_none();
-        listings.extend(stays.unwrap_or_default());
+        listings.extend(self.without_owed(stays.unwrap_or_default()));
         // Of an owed stay's two listings, this keeps the first.
         listings.sort_by_key(|&(pseudonym, _)| pseudonym);
         listings.dedup_by_key(|&mut (pseudonym, _)| pseudonym);
@@ -118,6 +120,13 @@ impl RosterTransfer {
             omitted: std::mem::take(&mut self.omitted),
             omits_stays,
         }
+    }
+
+    /// Leaves out the stays that a part has listed as owed. A site of the previous release would believe
+    /// the later listing, and never purge them.
+    fn without_owed(&self, mut stays: Vec<Listing>) -> Vec<Listing> {
+        stays.retain(|(stay, _)| !self.owed.sent_stays.contains(stay));
+        stays
     }
 
     fn compare(&self, state: &State) -> Difference {

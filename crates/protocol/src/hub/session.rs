@@ -89,8 +89,8 @@ impl Session {
         mut hello: Hello,
     ) -> Self {
         let site = hello.incarnation.site;
-        let stays = StayTransfer::new(site, preamble.expected_stays, wire_format);
-        let owed = OwedTransfer::new(site, wire_format);
+        let stays = StayTransfer::new(site, preamble.expected_stays);
+        let owed = OwedTransfer::new(site);
         Self {
             roster: RosterTransfer::new(site, std::mem::take(&mut hello.roster), stays, owed),
             link,

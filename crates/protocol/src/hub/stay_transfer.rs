@@ -8,7 +8,7 @@
 //! and include any that it has erased since the first part.
 
 use crate::roster_summary::{Listing, StaysDigest};
-use crate::{Pseudonym, RosterStatus, SiteId, State, WireFormat};
+use crate::{Pseudonym, RosterStatus, SiteId, State};
 
 /// A part lists this many stays.
 const PART_STAYS: usize = 10_000;
@@ -21,8 +21,6 @@ const BEFORE_ALL: OwnedStay = (SiteId(0), Pseudonym([0; 16]));
 pub(super) struct StayTransfer {
     site: SiteId,
     expected: Option<StaysDigest>,
-    /// After a broken link, a site of the previous release forgets every stay that is not in the welcome.
-    takes_parts: bool,
     /// The parts have covered all that comes before this.
     next: OwnedStay,
     /// The digest of the predecessors' stays when the first part was made.
@@ -30,11 +28,10 @@ pub(super) struct StayTransfer {
 }
 
 impl StayTransfer {
-    pub(super) fn new(site: SiteId, expected: Option<StaysDigest>, format: WireFormat) -> Self {
+    pub(super) fn new(site: SiteId, expected: Option<StaysDigest>) -> Self {
         Self {
             site,
             expected,
-            takes_parts: format > WireFormat::PREVIOUS,
             next: BEFORE_ALL,
             inherited: StaysDigest::default(),
         }
@@ -55,7 +52,7 @@ impl StayTransfer {
         state: &State,
         owed: &[StaysDigest],
     ) -> Option<Vec<Listing>> {
-        if !self.takes_parts || self.is_as_expected(state, owed) {
+        if self.is_as_expected(state, owed) {
             return None;
         }
         // A predecessor can give back a lost request at any time, and the site owes nothing for that.

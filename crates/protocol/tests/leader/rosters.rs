@@ -294,32 +294,50 @@ fn a_site_that_lacks_an_erased_stay_is_sent_them_all_in_parts_and_keeps_them() {
 }
 
 /// After a broken link, such a site would forget the stays of any part.
-#[test]
-fn a_site_of_the_previous_release_gets_all_its_erased_stays_in_the_welcome() {
-    let (mut script, _) = with_erased_stays(12_000);
-    assert_eq!(listed_for_the_previous_release(&mut script), Some(12_000));
-}
-
-/// How many listings the holder's welcome itself has, if that site runs the previous release.
-fn listed_for_the_previous_release(script: &mut Script) -> Option<usize> {
+/// What the holder makes of its welcome after a broken link, if that site runs the previous release.
+/// It reads the parts only if the welcome has the configuration, and the last listing of each id counts.
+fn listed_for_the_previous_release(script: &mut Script) -> Vec<(Pseudonym, RosterStatus)> {
     let (link, holders_key) = (HOLDER.into(), key(HOLDER).verifying_key());
     script.hub.disconnect(link);
     let hub = &mut script.hub;
     hub.connect_speaking(link, holders_key, WireFormat::PREVIOUS);
     script.said.clear();
     script.say(HOLDER, ToHub::Hello(script.memory(HOLDER)));
-    script.said.iter().find_map(|(_, message)| match message {
-        ToSite::Welcome(welcome) => Some(welcome.roster.len()),
-        _ => None,
-    })
+    let mut listed = BTreeMap::new();
+    loop {
+        match script.said.remove(0) {
+            (HOLDER, ToSite::RosterPart(part)) => {
+                assert!(part.len() <= 10_000);
+                listed.extend(part);
+                script.say(HOLDER, ToHub::RosterPartReceived);
+            }
+            (HOLDER, ToSite::Welcome(welcome)) => {
+                assert!(welcome.roster.len() <= 10_000);
+                listed.retain(|_, _| welcome.configuration.is_some());
+                listed.extend(welcome.roster);
+                return listed.into_iter().collect();
+            }
+            _ => {}
+        }
+    }
 }
 
-/// An expected failure. Such a site would forget the parts, so it ends only with that release.
 #[test]
-#[should_panic(expected = "BUG")]
+fn a_site_of_the_previous_release_is_told_in_parts_of_all_its_erased_stays() {
+    let (mut script, _) = with_erased_stays(12_000);
+    let listed = listed_for_the_previous_release(&mut script);
+    assert_eq!(listed.len(), 12_000);
+    assert!(listed == script.hub.state().listings(SiteId(HOLDER)));
+}
+
+#[test]
 fn a_site_of_the_previous_release_is_told_in_parts_what_it_owes() {
     let (mut script, _) = with_erased_stays(10);
     script.call(HOLDER, Call::erase(stays(10..11_000)));
-    let listed = listed_for_the_previous_release(&mut script).unwrap();
-    assert!(listed <= 10_000, "BUG: one message lists {listed} erasures");
+    let listed = listed_for_the_previous_release(&mut script);
+    let owed = listed
+        .iter()
+        .filter(|(_, status)| *status == RosterStatus::Owed);
+    assert_eq!(owed.count(), 10_990);
+    assert!(listed == script.hub.state().listings(SiteId(HOLDER)));
 }

@@ -57,6 +57,7 @@ impl LeaderState {
             }
             Step::Part(listings) => {
                 (session.hello, session.roster.is_part_under_way) = (Some(hello.clone()), true);
+                session.roster.has_sent_part = true;
                 return outputs.push(Output::Send(link, ToSite::RosterPart(listings)));
             }
         };
@@ -65,6 +66,10 @@ impl LeaderState {
         let known = known.filter(|_| !diverged).map_or(0, |known| known.size);
         let shown = hello.configuration.as_ref();
         let is_news = shown.is_none_or(|shown| shown.configuration != configuration.configuration);
+        // After a broken link, a site of the previous release passes over the parts, unless its welcome
+        // has the configuration.
+        let is_news = is_news
+            || (session.roster.has_sent_part && session.wire_format == WireFormat::PREVIOUS);
         let ended_through = self.slots.reprieves.ended_through(site, now);
         let reprieves = state.reprieves_at(site);
         let reprieves = reprieves.filter(|reprieve| reprieve.log_index > ended_through);
