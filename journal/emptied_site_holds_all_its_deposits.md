@@ -10,6 +10,10 @@
 
 **What else was weighed.** Merging the newest first needs one pass, but who asked first depends on the order. A temporary file would need the trail's room on the disk twice.
 
-**The cost, and what is left.** All but the oldest 16 MiB cross the link twice. On a disk with under 8 MiB free, the routine events still wait in memory. A trail of 229 MiB then took 309 MiB, against 117 MiB on a disk with room. Pausing the work would bound that, but nothing is answered from the trail until it is whole, so we have not tried it. [Its script](../tests/known_bugs/model/emptied_site_on_a_full_disk_keeps_its_trail_in_memory.py) is an expected failure.
+**The cost, and what is left.** All but the oldest 16 MiB cross the link twice.
+
+**On a disk with under 8 MiB free,** the routine events at first still waited in memory. A trail of 229 MiB then took 309 MiB. Pausing the work would have stopped erasures, since those wait for the requests in the trail. So once 16 MiB are waiting, the site leaves in the ledger every event on which no decision depends, such as look-ups and most links (`office/src/postponed.rs`). It fetches the deposits again when the disk has room, and shows no trail until then. [Its script](../tests/known_bugs/fixed/emptied_site_on_a_full_disk_keeps_its_trail_in_memory.py) failed before that.
+
+Meanwhile the ledger has the only copy of those events. If it loses them too, the trail says `events_dropped`. No test has that case.
 
 **The test.** `test_an_emptied_site_takes_back_a_long_trail_in_less_memory_than_that_has`, which was seen to fail without the fix.

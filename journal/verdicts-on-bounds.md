@@ -7,7 +7,7 @@ Our pages admitted the limits below, and independent tests left three leads. The
 | The office's register grew in memory with each repeated request. | It is fixed for a list that is the same each time. A list that changes is kept again, at 16 bytes for each patient, so whole lists belong with a registry. |
 | Abandoned previews could take the threads that purges need. | It is [fixed](abandoned_stay_previews_kill_site.md). |
 | Look-ups could use up the reserve that requests need. | It is [fixed](audit_token_fills_the_hub.md) for the role `audit`. The role `erase` can use up its own hospital's quota in other ways too. |
-| An emptied site takes all its deposits into memory at once. | It is [fixed](emptied_site_holds_all_its_deposits.md), except on a full disk, which has an expected failure. |
+| An emptied site takes all its deposits into memory at once. | It is [fixed](emptied_site_holds_all_its_deposits.md), also on a full disk. |
 | Each welcome lists every stay that the site has erased, in one message. | It is [fixed](welcome_lists_every_erased_stay.md). So is [the list of the erasures that a site owes](welcome_lists_every_owed_erasure.md), also for a site of d5d8d780. |
 | A hub's memory has never been seen to level off. | [It has now been watched with full caches](sites_memory_grows_with_every_erasure.md). A site's memory does not level off, which is open and has an expected failure. |
 | The replies for drafts, exports, the trail and certificates had no examined bound. | [Exports](unread_exports_kill_site.md) and [decisions](approving_a_registrys_drafts_kills_site.md) are now bounded. So are [the list of drafts and certificates](drafts_and_certificates_take_no_room.md). |

@@ -91,16 +91,17 @@ impl Deposits {
 
     /// Gives the trail whatever only the ledger has of it.
     pub async fn fetch(&self) -> Result<()> {
+        let has_room_for_more = self.office.has_room_for_postponed().await?;
         // This question is asked without the lock, so that no request's deposit waits for the answer.
-        if let Some(before) = self.wholly_known().await {
+        if let Some(before) = self.wholly_known().await.filter(|_| !has_room_for_more) {
             let deposited = self.deposited().await?;
             if deposited == before || Some(deposited) == self.wholly_known().await {
                 return Ok(());
             }
         }
-        self.to_the_end(async |this| {
+        self.to_the_end(async move |this| {
             let mut standing = this.standing.lock().await;
-            let mut known = standing.clone();
+            let mut known = standing.clone().filter(|_| !has_room_for_more);
             if let Some(Standing { damaged, .. }) = &known
                 && this.is_any_mended(damaged).await?
             {

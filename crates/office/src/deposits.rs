@@ -64,6 +64,12 @@ impl Office {
         .await
     }
 
+    /// Whether the disk now has room for events that were left in the deposits while it was full.
+    pub async fn has_room_for_postponed(&self) -> Result<bool, Error> {
+        self.with_replicas(|replicas| Ok(replicas.has_room_for_postponed()))
+            .await
+    }
+
     /// Notes which deposits the trail must do without for now, if any. While those may have requests
     /// that count against a limit, every new request needs a second person.
     pub fn do_without(&self, unread: Option<Unread>) {
@@ -82,7 +88,9 @@ impl Office {
         self.with_replicas(move |replicas| {
             // A trail that could not be opened yet would seem to lack everything.
             replicas.write()?;
-            let is_shared = prefix_through(replicas, prefix.last_id) == prefix;
+            let is_shared = prefix_through(replicas, prefix.last_id) == prefix
+                && replicas.postponed.ids.last() <= Some(&prefix.last_id)
+                && !replicas.has_room_for_postponed();
             Ok(is_shared.then(|| Undeposited {
                 after: prefix.last_id,
                 except: Arc::default(),
@@ -156,6 +164,7 @@ impl Office {
         let work = move |replicas: &mut Replicas| {
             let mut except = earlier;
             except.extend(merge(replicas, &chronicle, batches));
+            replicas.drop_postponed_except(&except);
             // Who asked first, and how far a list has come, depend on the order of all the events.
             let approval = lock(&register).approval;
             let (written, rebuilt) = (replicas.write(), replicas.replay(approval));
@@ -227,12 +236,15 @@ fn merge(
     let rows = BTreeMap::from_iter(rows.map(|row| (row.id, row)));
     let ids = rows.keys().copied().collect();
     for (id, row) in rows {
-        if !replicas.originals.contains(&id)
+        let is_new = !replicas.originals.contains(&id);
+        if (is_new || replicas.postponed.ids.contains(&id))
             && let Ok(event) = row.event()
         {
-            lock(chronicle).replay(id, &event);
-            replicas.returns.replay(id, &event);
-            replicas.push_again(row, event.action);
+            if is_new {
+                lock(chronicle).replay(id, &event);
+                replicas.returns.replay(id, &event);
+            }
+            replicas.push_again(row, &event);
         }
     }
     ids

@@ -15,6 +15,7 @@ mod footprint;
 mod lost_requests;
 mod owner;
 mod patients;
+mod postponed;
 mod register;
 mod registries;
 mod replicas;

@@ -15,6 +15,7 @@ use tokio::sync::watch;
 use crate::database::{Database, Fault, PAGE_BYTES, Row, Span};
 use crate::error::Error;
 use crate::owner::Owner;
+use crate::postponed::Postponed;
 use crate::register::Register;
 use crate::returns::{FOLDER_RESTORED, Returns};
 
@@ -60,6 +61,12 @@ impl Replica {
     /// The database, if it has every event so far.
     fn whole(&self) -> Option<&Database> {
         self.database.as_ref().filter(|_| self.backlog.is_empty())
+    }
+
+    fn has_room(&self) -> bool {
+        self.database
+            .as_ref()
+            .is_some_and(|database| !database.is_nearly_full())
     }
 
     /// Shows `visit` every row in order, whether it is on the disk or in the backlog.
@@ -129,6 +136,8 @@ pub(crate) struct Replicas {
     /// Their ids.
     pub(crate) originals: BTreeSet<i64>,
     pub(crate) returns: Returns,
+    /// Those of them that only the ledger has.
+    pub(crate) postponed: Postponed,
     /// Those that there were at the last write that succeeded. It counts those that wait for a full
     /// disk too, or else the loss of any later event would not show.
     pub(crate) mark: watch::Sender<TrailMark>,
@@ -163,6 +172,7 @@ impl Replicas {
             queued: TrailMark::default(),
             originals: BTreeSet::new(),
             returns: Returns::default(),
+            postponed: Postponed::default(),
             mark: watch::Sender::default(),
             is_replay_due: false,
             dropped: 0,
@@ -211,6 +221,7 @@ impl Replicas {
                         self.originals.insert(row.id);
                     }
                     self.returns.replay(row.id, &event);
+                    self.postponed.replay(&event);
                     replay(row.id, event);
                 }
                 Ok(())
@@ -292,8 +303,8 @@ impl Replicas {
 
     /// Queues an original event that the trail once had, under its old id. Only the requests and
     /// what became of their drafts may take the room that is set aside, as they did the first time.
-    pub(crate) fn push_again(&mut self, row: Row, action: Action) {
-        let urgency = match action {
+    pub(crate) fn push_again(&mut self, row: Row, event: &Event) {
+        let urgency = match event.action {
             Action::ErasureRequested
             | Action::DraftOpened
             | Action::DraftApproved
@@ -307,15 +318,45 @@ impl Replicas {
         };
         self.is_replay_due = true;
         self.last_id = self.last_id.max(row.id);
-        self.queued.add(self.queued.last_id.max(row.id));
-        self.originals.insert(row.id);
+        if self.originals.insert(row.id) {
+            self.queued.add(self.queued.last_id.max(row.id));
+        }
         if let Some(known) = &mut self.known {
             known.insert(row.id);
         }
+        // This leaves room in the backlog for new events.
+        let is_crowded = |replica: &Replica| {
+            replica.backlog_bytes >= BACKLOG_BYTES_MAX / 4 && !replica.has_room()
+        };
+        if self.postponed.may_include(event) && self.replicas.iter().all(is_crowded) {
+            self.postponed.ids.insert(row.id);
+            return;
+        }
+        self.postponed.ids.remove(&row.id);
+        self.postponed.replay(event);
         let row = Arc::new(row);
         for replica in &mut self.replicas {
             replica.backlog_bytes += row.bytes();
             replica.backlog.push((row.clone(), urgency));
+        }
+    }
+
+    /// Whether some events are postponed, and a disk has room again.
+    pub(crate) fn has_room_for_postponed(&self) -> bool {
+        let is_ready = |replica: &Replica| replica.backlog.is_empty() && replica.has_room();
+        !self.postponed.ids.is_empty() && self.replicas.iter().any(is_ready)
+    }
+
+    /// Counts the postponed events as dropped, but for those that are still `deposited`.
+    pub(crate) fn drop_postponed_except(&mut self, deposited: &HashSet<i64>) {
+        for id in self
+            .postponed
+            .ids
+            .extract_if(.., |id| !deposited.contains(id))
+        {
+            self.originals.remove(&id);
+            self.queued.events -= 1;
+            self.dropped += 1;
         }
     }
 
@@ -375,7 +416,7 @@ impl Replicas {
         // A copy with a backlog would give an account with holes in it.
         let whole = self.replicas.iter().filter_map(Replica::whole);
         let mut failure = self.failure();
-        for database in whole {
+        for database in whole.filter(|_| self.postponed.ids.is_empty()) {
             match read(database) {
                 Ok(found) => return Ok(found),
                 Err(fault) => failure = Error::Disk(format!("{fault}; a restart mends it")),

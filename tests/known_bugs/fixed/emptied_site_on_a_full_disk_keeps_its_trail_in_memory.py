@@ -1,9 +1,5 @@
 """A site has a long audit trail of look-ups. It loses `data/`, and starts on a disk that has under 8 MiB free.
-It takes the trail back from the ledger, and keeps all of those events in memory.
-
-It breaks no promise, but a site with a long trail and little memory would not stay up until its disk has room.
-Cause: `Replicas::push_again` (crates/office/src/replicas.rs) has no bound, and routine events may not take the disk's last room.
-Right: no more waits in memory than the 64 MiB that new events may take, and the rest is fetched once there is room.
+It must not keep that trail in memory, must go on erasing, and must have every event once the disk has room.
 
 With `control`, the new disk has room."""
 
@@ -37,6 +33,15 @@ def check() -> str:
         used < LOOK_UPS * PATIENTS * 16,
         f"BUG: the site took {used >> 20} MiB, which is more than its trail has",
     )
+    erase(c, "site-1", "bob")
+    need("control" in sys.argv or c.call("site-1", "/v1/audit-trail/latest").status == 503, "BUG: a trail with holes is shown")
+    subprocess.run(["mount", "-o", "remount,size=1g", data], check=True)
+    actions, cursor = [], ""
+    while cursor is not None:
+        page = c.ask("site-1", f"/v1/audit-trail/latest{cursor}")
+        actions += [event["action"] for event in page["events"]]
+        cursor = page.get("older") and f"?before={page['older']}"
+    need(actions.count("looked_up") >= LOOK_UPS and "gap" not in actions, f"BUG: the trail has only {len(actions)} events, or a gap")
     return f"ok: {used >> 20} MiB"
 
 
