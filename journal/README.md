@@ -696,7 +696,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [An emptied site took all its deposits into memory at once](emptied_site_holds_all_its_deposits.md)
 - [A change of leader filled every hospital's reserve again](new_leader_refills_the_reserve.md)
 - [A welcome listed every erasure that a site owed, in one message](welcome_lists_every_owed_erasure.md)
-- [A site's memory grows with every erasure](sites_memory_grows_with_every_erasure.md)
+- [A site's memory grew with every erasure](sites_memory_grows_with_every_erasure.md)
 - [A busy Ray node never started a worker](busy_ray_node_never_starts_a_worker.md)
 - [The default layout is over a point below pooled training](default_layout_is_over_a_point_below_pooled_training.md)
 - [The default weight made a model worse than its base](default_weight_is_worse_than_the_base.md)

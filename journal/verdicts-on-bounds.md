@@ -9,7 +9,7 @@ Our pages admitted the limits below, and independent tests left three leads. The
 | Look-ups could use up the reserve that requests need. | It is [fixed](audit_token_fills_the_hub.md) for the role `audit`. The role `erase` can use up its own hospital's quota in other ways too. |
 | An emptied site takes all its deposits into memory at once. | It is [fixed](emptied_site_holds_all_its_deposits.md), also on a full disk. |
 | Each welcome lists every stay that the site has erased, in one message. | It is [fixed](welcome_lists_every_erased_stay.md). So is [the list of the erasures that a site owes](welcome_lists_every_owed_erasure.md), also for a site of d5d8d780. |
-| A hub's memory has never been seen to level off. | [It has now been watched with full caches](sites_memory_grows_with_every_erasure.md). A site's memory does not level off, which is open and has an expected failure. |
+| A hub's memory has never been seen to level off. | [It has now been watched with full caches](sites_memory_grows_with_every_erasure.md). A site's memory now levels off too. What an emptied site needs for its first start has an expected failure. |
 | The replies for drafts, exports, the trail and certificates had no examined bound. | [Exports](unread_exports_kill_site.md) and [decisions](approving_a_registrys_drafts_kills_site.md) are now bounded. So are [the list of drafts and certificates](drafts_and_certificates_take_no_room.md). |
 | A hub's disk grows by 35 GB a year at 400 hospitals. | It stays a stated limit. The ledger is the proof of each erasure, and a full disk refuses requests and loses none. |
 | One hospital can add 24 GiB to every hub at once, and a change of leader fills that reserve again. | The refill is [fixed](new_leader_refills_the_reserve.md), and so is that of the daily quotas. The reserve itself is a setting. |

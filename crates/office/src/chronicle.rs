@@ -4,30 +4,32 @@
 //! Whether an erasure has its line is itself read from the trail. So the ledger can be gone through
 //! again at any time, and a line that a crash or a restored disk has lost is simply written anew.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::BTreeMap;
 
-use indexmap::IndexSet;
 use tamsin_client::shapes::{Action, Event, Timestamp};
 use tamsin_protocol::trail::{FormerStay, TrailItem, TrailMark};
 use tamsin_protocol::{Pseudonym, SiteId, Tag};
+use tamsin_tables::{Map, Scratch, Set};
 use tokio::sync::watch;
 
 use crate::replicas::{Urgency, is_original};
+use crate::taken::{KEPT_SMALL_ROWS, Name, name_of};
 use crate::{Office, Patients, lock};
 
 #[derive(Default)]
 pub(crate) struct Chronicle {
     /// This hospital's patients whose erasure has its line.
-    patients: HashSet<Pseudonym>,
+    patients: Set<Pseudonym>,
     /// The identifiers that were erased from here, and whose line came from the ledger or from a restore.
-    taken: HashSet<Pseudonym>,
+    taken: Set<Pseudonym>,
     /// Those of `taken` whose line names nobody, because the request's own line was lost.
-    unattributed: HashSet<Pseudonym>,
-    /// What was asked for under each case reference, in lower case.
-    cases: HashMap<String, IndexSet<Pseudonym>>,
+    unattributed: Set<Pseudonym>,
+    /// What was asked for under each case reference, in lower case, with its place among all these.
+    cases: Map<(Name, Pseudonym), u64>,
+    asked_in_cases: u64,
     gaps: Vec<Event>,
     /// The ids of the original events that the site started with, until they are checked.
-    ids_at_start: Vec<i64>,
+    ids_at_start: Set<i64>,
     /// The id of the last event before this start that was written after a check. A loss before any later
     /// one may not have its gap yet.
     last_checked_id: i64,
@@ -38,6 +40,24 @@ pub(crate) struct Chronicle {
 }
 
 impl Chronicle {
+    pub(crate) fn on(scratch: &Scratch) -> Self {
+        Self {
+            patients: Set::on(scratch),
+            taken: Set::on(scratch),
+            unattributed: Set::on(scratch),
+            ids_at_start: Set::on(scratch),
+            cases: Map::on(scratch, KEPT_SMALL_ROWS),
+            ..Self::default()
+        }
+    }
+
+    fn case(&self, reference: &str) -> Vec<Pseudonym> {
+        let least = (case_name(reference), Pseudonym::default());
+        let mut asked = Vec::from_iter(self.cases.group(least, |(case, _)| case));
+        asked.sort_unstable_by_key(|&(_, place)| place);
+        asked.into_iter().map(|((_, id), _)| id).collect()
+    }
+
     pub(crate) fn replay(&mut self, id: i64, event: &Event) {
         self.ids_at_start.extend(is_original(event).then_some(id));
         if !event.precedes_check {
@@ -62,8 +82,13 @@ impl Chronicle {
                 }
             }
             (Action::ErasureRequested | Action::DraftApproved, Some(reference)) => {
-                let case = self.cases.entry(reference.to_lowercase()).or_default();
-                case.extend(Patients::of(event).asked());
+                let case = case_name(reference);
+                for &id in Patients::of(event).asked() {
+                    if self.cases.find((case, id)).is_none() {
+                        self.cases.insert((case, id), self.asked_in_cases);
+                        self.asked_in_cases += 1;
+                    }
+                }
             }
             (Action::Gap | Action::Unwitnessed, _) => self.gaps.push(Event {
                 witnessed: None,
@@ -81,12 +106,11 @@ impl Chronicle {
         if std::mem::replace(&mut self.is_checked, true) {
             return (witnessed.is_stale && !was_stale).then(|| unwitnessed(witnessed));
         }
-        let mut kept = std::mem::take(&mut self.ids_at_start);
-        kept.retain(|&id| id <= witnessed.last_id);
-        kept.sort_unstable();
+        let ids = std::mem::take(&mut self.ids_at_start);
+        let kept = || ids.range(0..=witnessed.last_id);
         // An old backup may be longer than the trail that it replaces, but lacks its last event.
-        let lacks_last = witnessed.events > 0 && kept.last() != Some(&witnessed.last_id);
-        let missing = witnessed.events.saturating_sub(kept.len() as u64);
+        let lacks_last = witnessed.events > 0 && !ids.contains(&witnessed.last_id);
+        let missing = witnessed.events.saturating_sub(kept().count() as u64);
         let missing = missing.max(lacks_last.into());
         if missing == 0 && witnessed.is_stale {
             return Some(match self.had_events_at_start {
@@ -95,9 +119,9 @@ impl Chronicle {
             });
         }
         // Ids are times in microseconds. If the last event is there, any earlier one may be lost.
-        let last_kept = kept.iter().rfind(|&&id| id <= self.last_checked_id);
+        let last_kept = kept().take_while(|&id| id <= self.last_checked_id).last();
         let last_kept = last_kept.filter(|_| lacks_last);
-        let since = Timestamp(last_kept.map_or(0, |&id| id as u64 / 1000));
+        let since = Timestamp(last_kept.map_or(0, |id| id as u64 / 1000));
         let start = last_kept.map_or("its beginning".into(), |_| since.to_string());
         let detail = format!(
             "the trail was emptied, restored or damaged, and lacks {missing} or more events from \
@@ -110,6 +134,10 @@ impl Chronicle {
             ..Event::anonymous(Action::Gap).detail(&detail)
         })
     }
+}
+
+fn case_name(reference: &str) -> Name {
+    name_of(reference.to_lowercase().as_bytes())
 }
 
 /// The ledger has lost its word on how long the trail was, so any event after the last that it has still
@@ -187,9 +215,7 @@ impl Office {
 
     /// What this site was asked to erase under a case reference, whatever its capitals.
     pub fn case(&self, reference: &str) -> Vec<Pseudonym> {
-        let chronicle = lock(&self.chronicle);
-        let case = chronicle.cases.get(&reference.to_lowercase());
-        case.into_iter().flatten().copied().collect()
+        lock(&self.chronicle).case(reference)
     }
 
     /// The lines that the trail lacks for the ledger's `items`. They must be noted before the next call.
@@ -325,7 +351,7 @@ mod tests {
         };
         chronicle.apply(&request);
         chronicle.apply(&request);
-        assert_eq!(chronicle.cases["nightly"].len(), 1);
+        assert_eq!(chronicle.case("nightly").len(), 1);
     }
 
     #[test]

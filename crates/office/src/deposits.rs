@@ -88,7 +88,7 @@ impl Office {
         self.with_replicas(move |replicas| {
             // A trail that could not be opened yet would seem to lack everything.
             replicas.write()?;
-            let is_shared = prefix_through(replicas, prefix.last_id) == prefix
+            let is_shared = replicas.originals.prefix_through(prefix.last_id) == prefix
                 && replicas.postponed.ids.last() <= Some(&prefix.last_id)
                 && !replicas.has_room_for_postponed();
             Ok(is_shared.then(|| Undeposited {
@@ -110,9 +110,16 @@ impl Office {
         self.with_replicas(move |replicas| {
             replicas.write()?;
             let Undeposited { after, except } = undeposited;
-            let later = || replicas.originals.range(after + 1..).copied();
-            let (mut rows, mut last_id) = (Vec::new(), later().next_back().unwrap_or(after));
-            if let Some(first) = later().find(|id| !except.contains(id)) {
+            let newest = replicas
+                .originals
+                .last()
+                .map_or(after, |last| last.max(after));
+            let first = replicas
+                .originals
+                .range(after + 1..=newest)
+                .find(|id| !except.contains(id));
+            let (mut rows, mut last_id) = (Vec::new(), newest);
+            if let Some(first) = first {
                 rows = replicas.sound_rows_from(first)?;
                 last_id = rows.last().map_or(first, |row| row.id);
                 rows.retain(|row| {
@@ -121,8 +128,8 @@ impl Office {
             }
             // A prefix never shrinks, or an old backup could pass for having all that is deposited.
             let reached = match last_id >= prefix.last_id {
-                true if is_partial => unmatched(prefix_through(replicas, last_id)),
-                true => prefix_through(replicas, last_id),
+                true if is_partial => unmatched(replicas.originals.prefix_through(last_id)),
+                true => replicas.originals.prefix_through(last_id),
                 false => prefix,
             };
             let is_news = !rows.is_empty() || reached != prefix;
@@ -130,7 +137,7 @@ impl Office {
                 has_requests: rows.iter().any(may_be_request),
                 bytes: postcard::to_stdvec(&(FORMAT, rows)).expect("rows are plain data"),
                 prefix: reached,
-                is_last: later().next_back() <= Some(last_id),
+                is_last: newest <= last_id,
                 rest: Undeposited {
                     after: last_id,
                     except,
@@ -210,16 +217,6 @@ fn unmatched(prefix: TrailPrefix) -> TrailPrefix {
         digest: !prefix.digest,
         ..prefix
     }
-}
-
-fn prefix_through(replicas: &Replicas, last_id: i64) -> TrailPrefix {
-    let add = |prefix: TrailPrefix, &id: &i64| TrailPrefix {
-        last_id: id,
-        // The step of FNV-1a. Only accidents must be told apart, and this runs over the whole trail.
-        digest: (prefix.digest ^ id as u64).wrapping_mul(0x100_0000_01b3),
-    };
-    let ids = replicas.originals.range(..=last_id);
-    ids.fold(TrailPrefix::default(), add)
 }
 
 /// Queues the rows of `batches` that the trail lacks, and returns the ids of them all.

@@ -96,7 +96,7 @@ impl Office {
         let last_id = Arc::<AtomicI64>::default();
         let numbered = last_id.clone();
         _ = self.tasks.send(Task::With(Box::new(move |replicas| {
-            let id = replicas.originals.last().copied();
+            let id = replicas.originals.last();
             numbered.store(id.unwrap_or_default(), Ordering::SeqCst);
         })));
         Footprint { weight, last_id }.add_to_current();

@@ -13,6 +13,7 @@ mod duplicates;
 mod error;
 mod footprint;
 mod lost_requests;
+mod originals;
 mod owner;
 mod patients;
 mod postponed;
@@ -22,6 +23,7 @@ mod replicas;
 mod retention;
 mod returns;
 mod spending;
+mod taken;
 #[cfg(test)]
 mod tests;
 mod throttle;
@@ -96,8 +98,9 @@ impl Office {
         approval: Option<Approval>,
         was_restored: bool,
     ) -> std::io::Result<Self> {
-        let register = Arc::new(Mutex::new(Register::new(approval)));
-        let chronicle = Arc::<Mutex<Chronicle>>::default();
+        let scratch = replicas::scratch_on(disks);
+        let register = Arc::new(Mutex::new(Register::new(approval, &scratch)));
+        let chronicle = Arc::new(Mutex::new(Chronicle::on(&scratch)));
         let (its_register, its_chronicle) = (register.clone(), chronicle.clone());
         let mut replicas = Replicas::open(disks, owner, |id, event| {
             lock(&register).apply(&event);
@@ -306,7 +309,7 @@ impl Office {
 
     /// The requests that this site took for an erasure, oldest first.
     pub fn requests(&self, id: Pseudonym) -> Vec<Request> {
-        lock(&self.register).requests(id).cloned().collect()
+        lock(&self.register).requests(id).collect()
     }
 
     /// The references under which `who` has asked for any of these erasures.
@@ -315,11 +318,11 @@ impl Office {
         who: &str,
         ids: impl Iterator<Item = Pseudonym>,
     ) -> BTreeSet<Option<String>> {
-        let (register, mut cases) = (lock(&self.register), BTreeSet::new());
-        let requests = ids.flat_map(|id| register.requests(id));
+        let taken = &lock(&self.register).taken;
+        let numbers = BTreeSet::from_iter(ids.flat_map(|id| taken.numbers_of(id)));
+        let requests = numbers.into_iter().map(|number| taken.request(number));
         let own = requests.filter(|request| request.requested_by == who);
-        cases.extend(own.map(|request| &request.reference));
-        cases.into_iter().cloned().collect()
+        own.map(|request| request.reference).collect()
     }
 
     /// Notes that `who` got no 202 for a request. Retries add no further event.
@@ -352,12 +355,12 @@ impl Office {
         &self,
         period_ms: &Range<u64>,
     ) -> impl Iterator<Item = (Pseudonym, Arc<Request>)> + use<> {
-        let register = lock(&self.register);
-        let taken = register.taken.iter();
-        let within = taken.filter(|(request, _)| period_ms.contains(&request.requested_at.0));
-        let within = Vec::from_iter(within.cloned());
-        within.into_iter().flat_map(|(request, named)| {
-            (0..named.len()).map(move |place| (named[place], Arc::clone(&request)))
+        let (taken, period_ms) = (lock(&self.register).taken.clone(), period_ms.clone());
+        let within = taken
+            .all()
+            .filter(move |(_, request)| period_ms.contains(&request.requested_at.0));
+        within.flat_map(move |(number, request)| {
+            std::iter::zip(taken.named(number), std::iter::repeat(Arc::new(request)))
         })
     }
 
@@ -375,7 +378,7 @@ impl Office {
 
     /// The list with this id, however far it has come.
     pub fn list(&self, id: &str) -> Option<List> {
-        lock(&self.register).lists.get(id).cloned()
+        lock(&self.register).list(id)
     }
 
     /// Approves a list for these `patients`, whom the approver was shown. Approving it again changes
@@ -430,7 +433,7 @@ impl Office {
     /// The patients of a link's draft that was approved at this site.
     pub fn approved_links(&self, id: &str) -> Option<Patients> {
         let register = lock(&self.register);
-        Some(register.approved_links.get(id)?.0.clone())
+        Some(register.taken.patients(register.approval_of_links(id)?))
     }
 
     /// Notes that the ledger has an approved list, which then needs nobody any more.

@@ -1,22 +1,19 @@
 //! What follows from the audit trail: who asked for each erasure, and which drafts there are.
 //! It has no I/O and no clock, and is built again from the trail at every start.
 
-use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
-use std::sync::Arc;
 
 use tamsin_client::shapes::{Action, Allowance, Event, Request, Timestamp};
 use tamsin_node::Approval;
 use tamsin_protocol::Pseudonym;
+use tamsin_tables::{Map, Scratch, Set};
 
 use crate::duplicates::Duplicates;
 use crate::lost_requests::LostRequests;
 use crate::registries::Registries;
 use crate::retention::LimitInForce;
+use crate::taken::{KEPT_SMALL_ROWS, Name, Number, Taken, name_of};
 use crate::{Patients, Unread};
-
-/// An erasure shows this many of its requests. The trail has them all.
-const REQUESTS_SHOWN_MAX: usize = 16;
 
 /// A list that needed a second person.
 #[derive(Clone, Debug)]
@@ -29,6 +26,8 @@ pub struct List {
     pub stage: ListStage,
     /// False if it was taken by an earlier release, which looked for no rewritten numbers.
     pub was_searched: bool,
+    /// The request that its approval made, which has its patients once it is submitted.
+    approval: Option<Number>,
 }
 
 impl List {
@@ -63,23 +62,17 @@ pub(crate) struct Register {
     pub approval: Option<Approval>,
     /// See [`Office::do_without`](crate::Office::do_without).
     pub unread: Option<Unread>,
-    /// Every request, with the identifiers that it named, in the order of the trail.
-    pub taken: Vec<(Arc<Request>, Arc<[Pseudonym]>)>,
-    /// The lists in `taken`. A job may send the same one every night, and it is kept only once.
-    named: HashSet<Arc<[Pseudonym]>>,
+    pub taken: Taken,
     /// The asker and the reference of each [`Action::RequestUnconfirmed`], with the time of the
     /// request that it followed.
     pub unconfirmed: HashMap<(String, Option<String>), Option<Timestamp>>,
     /// While another register is being built to replace this one, the events that it will lack.
     pub meanwhile: Option<Vec<Event>>,
-    /// Nearly every erasure is asked for once, so the first request has a map of its own.
-    first: HashMap<Pseudonym, Arc<Request>>,
-    later: HashMap<Pseudonym, Vec<Arc<Request>>>,
     /// When each person lately erased patients with no approval, and how many.
     erased_alone: HashMap<String, VecDeque<(Timestamp, u64)>>,
     /// Those that were recorded without being named: by a link, or by the approval of a link's draft.
     /// The ledger may not have erased them, so they still count against limits.
-    uncounted: HashSet<Pseudonym>,
+    uncounted: Set<Pseudonym>,
     pub retention: LimitInForce,
     pub duplicates: Duplicates,
     pub lost_requests: LostRequests,
@@ -92,13 +85,16 @@ pub(crate) struct Register {
     /// Everyone who has sent links. The ledger has only a keyed hash of a link's author.
     pub link_senders: HashSet<String>,
     /// The drafts of links that were approved here, by id. The ledger keeps those that wait.
-    pub approved_links: HashMap<String, (Patients, Arc<Request>)>,
+    approved_links: Map<Name, Number>,
 }
 
 impl Register {
-    pub(crate) fn new(approval: Option<Approval>) -> Self {
+    pub(crate) fn new(approval: Option<Approval>, scratch: &Scratch) -> Self {
         Self {
             approval,
+            taken: Taken::on(scratch),
+            uncounted: Set::on(scratch),
+            approved_links: Map::on(scratch, KEPT_SMALL_ROWS),
             ..Self::default()
         }
     }
@@ -135,11 +131,11 @@ impl Register {
         match (event.action, list) {
             (Action::ErasureRequested, _) => {
                 self.count_against(who, event.at, &event.pseudonyms);
-                self.take(event, Arc::new(request()));
+                self.taken.add(request(), &Patients::of(event));
             }
             (Action::RequestUnconfirmed, _) => {
                 let case = (who.clone(), event.reference.clone());
-                let mut requests = self.taken.iter().map(|(request, _)| request);
+                let mut requests = self.taken.all().map(|(_, request)| request);
                 let last = requests
                     .rfind(|last| last.requested_by == *who && last.reference == event.reference);
                 self.unconfirmed
@@ -151,6 +147,7 @@ impl Register {
                     patients: Patients::of(event),
                     stage: ListStage::Waiting,
                     was_searched: event.was_searched,
+                    approval: None,
                 };
                 self.lists.extend(event.draft.clone().zip(Some(list)));
                 self.opened_since_start.extend(event.draft.clone());
@@ -159,15 +156,20 @@ impl Register {
                 (list.stage, list.patients) = (ListStage::Approved, Patients::of(event));
                 list.request.approved_by = Some(who.clone());
                 // A draft is no request, so the request dates from its approval.
-                let request = Arc::new(Request {
+                let request = Request {
                     requested_at: event.at,
                     ..list.request.clone()
-                });
-                self.take(event, request);
+                };
+                list.approval = Some(self.taken.add(request, &list.patients));
             }
             (Action::DraftApproved, None) => self.approve_links(event, request()),
             (Action::ApprovalOvertaken, None) => self.retract_approval(event),
-            (Action::DraftSubmitted, Some(list)) => list.stage = ListStage::Submitted,
+            (Action::DraftSubmitted, Some(list)) => {
+                list.stage = ListStage::Submitted;
+                if list.approval.is_some() {
+                    list.patients = Patients::default();
+                }
+            }
             (Action::CancellationOvertaken, Some(list)) => {
                 (list.stage, list.patients) = (ListStage::Spent, Patients::default());
             }
@@ -208,25 +210,31 @@ impl Register {
         if let Some(author) = event.draft_author.clone() {
             request.approved_by = Some(std::mem::replace(&mut request.requested_by, author));
         }
-        let request = Arc::new(request);
         if request.approved_by.is_none() {
             self.count_against(&request.requested_by, event.at, &event.pseudonyms);
         } else {
             self.uncounted.extend(self.new_among(&event.pseudonyms));
         }
-        self.take(event, Arc::clone(&request));
-        if let Some(id) = event.draft.clone() {
-            let approval = self.approved_links.entry(id);
-            approval.or_insert((Patients::of(event), request));
+        let number = self.taken.add(request, &Patients::of(event));
+        if let Some(id) = &event.draft
+            && self.approval_of_links(id).is_none()
+        {
+            self.approved_links.insert(name_of(id.as_bytes()), number);
         }
+    }
+
+    /// The request that approving a link's draft made here, if any.
+    pub(crate) fn approval_of_links(&self, id: &str) -> Option<Number> {
+        self.approved_links.get(name_of(id.as_bytes()))
     }
 
     /// An approval that the ledger refused has requested nobody.
     fn retract_approval(&mut self, event: &Event) {
         let Some(id) = &event.draft else { return };
-        let Some((patients, request)) = self.approved_links.get(id).cloned() else {
+        let Some(number) = self.approval_of_links(id) else {
             return;
         };
+        let request = self.taken.request(number);
         let approver = request
             .approved_by
             .as_ref()
@@ -234,24 +242,14 @@ impl Register {
         if Some(approver) != event.who.as_ref() {
             return;
         }
-        self.approved_links.remove(id);
-        self.taken
-            .retain(|(other, _)| !Arc::ptr_eq(other, &request));
-        for &pseudonym in patients.all() {
-            let first = self.first.remove(&pseudonym);
-            let later = self.later.remove(&pseudonym).unwrap_or_default();
-            for other in first.into_iter().chain(later) {
-                if !Arc::ptr_eq(&other, &request) {
-                    self.attribute(&[pseudonym], other);
-                }
-            }
-        }
+        self.approved_links.remove(name_of(id.as_bytes()));
+        self.taken.retract(number);
     }
 
     /// The requests that this site took for an erasure, oldest first.
-    pub(crate) fn requests(&self, id: Pseudonym) -> impl Iterator<Item = &Request> {
-        let later = self.later.get(&id).into_iter().flatten();
-        (self.first.get(&id).into_iter().chain(later)).map(|request| &**request)
+    pub(crate) fn requests(&self, id: Pseudonym) -> impl Iterator<Item = Request> {
+        let numbers = self.taken.numbers_of(id).into_iter();
+        numbers.map(|number| self.taken.request(number))
     }
 
     /// Whether `who` would pass their limit with these. Patients who were asked for here before do
@@ -284,7 +282,7 @@ impl Register {
 
     fn new_among(&self, list: &[Pseudonym]) -> HashSet<Pseudonym> {
         let is_new =
-            |each: &Pseudonym| !self.first.contains_key(each) || self.uncounted.contains(each);
+            |each: &Pseudonym| !self.taken.concerns(*each) || self.uncounted.contains(each);
         list.iter().copied().filter(is_new).collect()
     }
 
@@ -300,33 +298,13 @@ impl Register {
         self.lists.iter().filter(|(_, list)| list.is_open())
     }
 
-    fn take(&mut self, event: &Event, request: Arc<Request>) {
-        let mut seen = HashSet::new();
-        let mut named = Patients::of(event).asked().to_vec();
-        named.retain(|&pseudonym| seen.insert(pseudonym));
-        let known = self.named.get(&named[..]).cloned();
-        let named = known.unwrap_or_else(|| named.into());
-        self.named.insert(Arc::clone(&named));
-        self.taken.push((Arc::clone(&request), named));
-        self.attribute(&event.pseudonyms, request);
-    }
-
-    fn attribute(&mut self, pseudonyms: &[Pseudonym], request: Arc<Request>) {
-        let is_repeat = |earlier: &Arc<Request>| {
-            earlier.requested_by == request.requested_by && earlier.reference == request.reference
-        };
-        for &pseudonym in pseudonyms {
-            match self.first.entry(pseudonym) {
-                Entry::Vacant(first) => _ = first.insert(request.clone()),
-                Entry::Occupied(first) if is_repeat(first.get()) => {}
-                Entry::Occupied(_) => {
-                    let later = self.later.entry(pseudonym).or_default();
-                    if 1 + later.len() < REQUESTS_SHOWN_MAX && !later.iter().any(is_repeat) {
-                        later.push(request.clone());
-                    }
-                }
-            }
+    /// The list with this id, however far it has come.
+    pub(crate) fn list(&self, id: &str) -> Option<List> {
+        let mut list = self.lists.get(id)?.clone();
+        if let (ListStage::Submitted, Some(approval)) = (list.stage, list.approval) {
+            list.patients = self.taken.patients(approval);
         }
+        Some(list)
     }
 
     fn count_against(&mut self, who: &str, now: Timestamp, list: &[Pseudonym]) {
@@ -359,7 +337,7 @@ mod tests {
     #[test]
     fn the_limit_counts_each_persons_new_patients_within_the_window() {
         let within = Duration::from_secs(1);
-        let mut register = Register::new(Some(Approval { above: 3, within }));
+        let mut register = Register::new(Some(Approval { above: 3, within }), &Scratch::default());
         let list = |bytes: &[u8]| Vec::from_iter(bytes.iter().map(|&byte| Pseudonym([byte; 16])));
         register.apply(&Event {
             at: Timestamp(0),
@@ -394,7 +372,7 @@ mod tests {
     #[test]
     fn an_identifier_that_a_link_brought_in_buys_no_later_allowance() {
         let within = Duration::from_secs(1);
-        let mut register = Register::new(Some(Approval { above: 0, within }));
+        let mut register = Register::new(Some(Approval { above: 0, within }), &Scratch::default());
         let [named, linked] = [1, 2].map(|byte| Pseudonym([byte; 16]));
         let request = Event::new(Action::ErasureRequested, "ann");
         register.apply(&Patients::new(&[named], [linked]).in_event(request));
@@ -405,7 +383,7 @@ mod tests {
     #[test]
     fn an_approval_of_a_links_draft_lifts_no_limit_and_only_its_own_failure_retracts_it() {
         let within = Duration::from_secs(1);
-        let mut register = Register::new(Some(Approval { above: 0, within }));
+        let mut register = Register::new(Some(Approval { above: 0, within }), &Scratch::default());
         let patient = Pseudonym([1; 16]);
         let event = |action| Event::new(action, "ann").of_draft("link-0-1");
         register.apply(&Event {
@@ -417,14 +395,5 @@ mod tests {
         assert_eq!(register.requests(patient).count(), 1);
         register.apply(&event(Action::ApprovalOvertaken));
         assert_eq!(register.requests(patient).count(), 0);
-    }
-
-    #[test]
-    fn a_list_that_is_sent_again_is_kept_once() {
-        let mut register = Register::default();
-        let request = Event::new(Action::ErasureRequested, "job").about(vec![Pseudonym([1; 16])]);
-        register.apply(&request);
-        register.apply(&request);
-        assert!(Arc::ptr_eq(&register.taken[0].1, &register.taken[1].1));
     }
 }

@@ -10,10 +10,12 @@ use std::time::SystemTime;
 use tamsin_client::shapes::{Action, Event, Timestamp};
 use tamsin_node::Approval;
 use tamsin_protocol::trail::TrailMark;
+use tamsin_tables::{Scratch, Set};
 use tokio::sync::watch;
 
 use crate::database::{Database, Fault, PAGE_BYTES, Row, Span};
 use crate::error::Error;
+use crate::originals::Originals;
 use crate::owner::Owner;
 use crate::postponed::Postponed;
 use crate::register::Register;
@@ -47,6 +49,12 @@ pub(crate) fn is_original(event: &Event) -> bool {
         event.action,
         PatientsErased | LinkedIdentifiersErased | RequestRecovered
     )
+}
+
+/// Where that which follows from the trail is kept, as far as it has no room in memory.
+pub(crate) fn scratch_on(disks: &[PathBuf]) -> Scratch {
+    let data_folder = disks.first();
+    data_folder.map_or_else(Scratch::default, |folder| tamsin_scratch::in_folder(folder))
 }
 
 struct Replica {
@@ -128,13 +136,14 @@ impl Replica {
 pub(crate) struct Replicas {
     replicas: Vec<Replica>,
     owner: Owner,
+    scratch: Scratch,
     /// The folders of restored trails that were left out, because they are other sites'.
     foreign: BTreeSet<PathBuf>,
     last_id: i64,
     /// The original events that some copy has, or has in its backlog.
     queued: TrailMark,
     /// Their ids.
-    pub(crate) originals: BTreeSet<i64>,
+    pub(crate) originals: Originals,
     pub(crate) returns: Returns,
     /// Those of them that only the ledger has.
     pub(crate) postponed: Postponed,
@@ -148,7 +157,7 @@ pub(crate) struct Replicas {
     /// Whether an awaited event was among them since the last write.
     dropped_awaited: bool,
     /// The ids of the events that the site knows, until the copies are open and alike.
-    known: Option<HashSet<i64>>,
+    known: Option<Set<i64>>,
     /// Why they are not yet.
     fault_in_opening: Option<String>,
     fault_in_writing: Option<String>,
@@ -164,20 +173,22 @@ impl Replicas {
             backlog: Vec::new(),
             backlog_bytes: 0,
         };
+        let scratch = scratch_on(disks);
         let mut replicas = Self {
             replicas: disks.iter().map(replica).collect(),
             owner,
+            scratch: scratch.clone(),
             foreign: BTreeSet::new(),
             last_id: 0,
             queued: TrailMark::default(),
-            originals: BTreeSet::new(),
+            originals: Originals::on(&scratch),
             returns: Returns::default(),
             postponed: Postponed::default(),
             mark: watch::Sender::default(),
             is_replay_due: false,
             dropped: 0,
             dropped_awaited: false,
-            known: Some(HashSet::new()),
+            known: Some(Set::on(&scratch)),
             fault_in_opening: None,
             fault_in_writing: None,
         };
@@ -192,7 +203,7 @@ impl Replicas {
         let Some(mut known) = self.known.take() else {
             return;
         };
-        let (mut faults, known_before) = (Vec::new(), known.len());
+        let (mut faults, mut has_news) = (Vec::new(), false);
         for Replica {
             folder, database, ..
         } in &mut self.replicas
@@ -214,7 +225,7 @@ impl Replicas {
             let mut take_in = |row: &Row| {
                 if !known.contains(&row.id) {
                     let event = row.event()?;
-                    known.insert(row.id);
+                    has_news = known.insert(row.id);
                     self.last_id = self.last_id.max(row.id);
                     if is_original(&event) {
                         self.queued.add(self.queued.last_id.max(row.id));
@@ -233,7 +244,7 @@ impl Replicas {
                 faults.push(fault.to_string());
             }
         }
-        if known.len() > known_before {
+        if has_news {
             self.read_returned();
         }
         self.known = (!faults.is_empty()).then_some(known);
@@ -244,7 +255,7 @@ impl Replicas {
     pub(crate) fn note_restored_folder(&mut self) {
         self.returns.follows_restore = true;
         // A first start is on an empty folder too.
-        if !self.originals.is_empty() {
+        if self.originals.last().is_some() {
             self.read_returned();
         }
     }
@@ -354,7 +365,7 @@ impl Replicas {
             .ids
             .extract_if(.., |id| !deposited.contains(id))
         {
-            self.originals.remove(&id);
+            self.originals.remove(id);
             self.queued.events -= 1;
             self.dropped += 1;
         }
@@ -432,7 +443,7 @@ impl Replicas {
         open.sort_by_key(|replica| replica.backlog_bytes);
         let mut failure = self.failure();
         for replica in open {
-            let mut register = Register::new(approval);
+            let mut register = Register::new(approval, &self.scratch);
             match replica.scan(|row| row.event().map(|event| register.apply(&event))) {
                 Ok(()) => {
                     self.is_replay_due = false;

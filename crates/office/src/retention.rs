@@ -162,29 +162,34 @@ impl Office {
 
     /// The stays of the batch that was requested under this reference.
     pub fn batch(&self, reference: &str) -> Option<Vec<Pseudonym>> {
-        let register = lock(&self.register);
-        register.taken.iter().find_map(|(request, stays)| {
-            let is_named = request.reference.as_deref() == Some(reference);
-            (is_named && is_batch(Some(reference), stays)).then(|| stays.to_vec())
-        })
+        let taken = lock(&self.register).taken.clone();
+        let named = taken
+            .all()
+            .filter(|(_, request)| request.reference.as_deref() == Some(reference));
+        let mut lists = named.map(|(number, _)| taken.named(number));
+        lists.find(|stays| is_batch(Some(reference), stays))
     }
 
     /// The limit, and the batches that have been requested under any limit.
     pub fn retention(&self) -> Retention {
-        let register = lock(&self.register);
+        let taken = lock(&self.register).taken.clone();
         // A batch that got no answer is requested again under the same reference.
         let mut listed = HashSet::new();
-        let batches = register.taken.iter().rev().filter_map(|(request, stays)| {
-            let reference = request.reference.as_deref()?;
-            (is_batch(Some(reference), stays) && listed.insert(reference)).then(|| RetentionBatch {
-                reference: reference.into(),
+        let batches = taken.all().rev().filter_map(|(number, request)| {
+            let reference = request
+                .reference
+                .filter(|reference| reference.starts_with(BATCH_PREFIX))?;
+            let stays = taken.named(number);
+            let is_new = is_batch(Some(&reference), &stays) && listed.insert(reference.clone());
+            is_new.then_some(RetentionBatch {
+                reference,
                 requested_at: request.requested_at,
                 stays: stays.len() as u64,
             })
         });
         Retention {
             batches: batches.collect(),
-            limit: register.retention.limit.clone(),
+            limit: self.retention_limit(),
         }
     }
 }

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use tamsin_protocol::trail::TrailMark;
 
+use crate::originals::Originals;
 use crate::{Error, Event, Office};
 
 /// Is noted in place of an event's id if the site's whole folder was restored.
@@ -63,25 +64,28 @@ impl Returns {
         self.has_links_to_show.store(has_links, Ordering::SeqCst);
     }
 
-    fn beyond(&self, mark: TrailMark, originals: &BTreeSet<i64>) -> Unwitnessed {
+    fn beyond(&self, mark: TrailMark, originals: &Originals) -> Unwitnessed {
         // A mark that followed a gap passes over the lost events, although the ledger had witnessed them.
         let earlier = self.marks_before_gaps.range(..=mark.last_id);
         let earlier = earlier.filter(|(gap, _)| !self.new_to_site.contains(gap));
         let marks = earlier.map(|(_, &mark)| mark).chain([mark]);
         let counts_all =
-            |mark: &TrailMark| originals.range(..=mark.last_id).count() as u64 <= mark.events;
+            |mark: &TrailMark| originals.range(0..=mark.last_id).count() as u64 <= mark.events;
         let counted = marks.filter(counts_all).map(|mark| mark.last_id).max();
         let counted = counted.unwrap_or(FOLDER_RESTORED);
         // After a further restore, nothing says any more which events were merged since the mark.
-        let old = originals.range(..=mark.last_id);
+        let old = originals.range(0..=mark.last_id);
         let old = old.filter(|id| !self.new_to_site.contains(id));
-        let passed_over = match old.count() as u64 <= mark.events {
-            true => &self.new_to_site,
-            false => originals,
+        let are_merged_known = old.count() as u64 <= mark.events;
+        let is_passed_over = |id: &i64| match are_merged_known {
+            true => self.new_to_site.contains(id),
+            false => originals.contains(id),
         };
-        let is_uncounted =
-            |id: &i64| *id > mark.last_id || (*id > counted && passed_over.contains(id));
-        let first_passed_over = passed_over.range(counted + 1..).next();
+        let is_uncounted = |id: &i64| *id > mark.last_id || (*id > counted && is_passed_over(id));
+        let first_passed_over = match are_merged_known {
+            true => self.new_to_site.range(counted + 1..).next().copied(),
+            false => originals.range(counted + 1..=i64::MAX).next(),
+        };
         Unwitnessed {
             follows_restore: self.follows_restore,
             after: first_passed_over.map_or(mark.last_id, |id| mark.last_id.min(id - 1)),

@@ -351,6 +351,7 @@ impl Driver {
                 Output::SetAside(changes) => self.disk.engine.set_aside(changes),
                 Output::Reprieve(patients) => self.disk.engine.reprieve(patients),
                 Output::Attested(pseudonyms) => self.disk.engine.attested(&pseudonyms),
+                Output::AttestedEarlier(ids) => self.disk.engine.attested_earlier(ids),
                 Output::Install {
                     version,
                     members,

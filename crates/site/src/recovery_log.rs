@@ -227,6 +227,7 @@ impl RecoveryLog {
             losses_may_have_ended,
             ..Memory::default()
         };
+        memory.spill_to(tamsin_scratch::in_folder(dir));
         recovery_log.each_note(|note| memory.recall(note))?;
         recovery_log.top_up_reserve();
         Ok((recovery_log, memory))

@@ -65,7 +65,6 @@ impl Store {
         index
             .erased_stays
             .range(patient.patient_and_stays())
-            .copied()
             .collect()
     }
 

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::RangeBounds;
 
 use tamsin_protocol::{Holding, Pseudonym};
+use tamsin_tables::Set;
 
 use crate::folders::{Extent, SegmentId};
 use crate::frame::Summary;
@@ -39,11 +40,11 @@ pub struct Index {
     /// How many have a row under an id that may be padded or rewritten.
     pub unexplained: u64,
     /// Patients who are erased or being erased. Loads leave them out.
-    pub suppressed: HashSet<Pseudonym>,
+    pub suppressed: Set<Pseudonym>,
     /// Patients whose records are kept like any others, but whom training leaves out.
     pub set_aside: HashSet<Pseudonym>,
     /// The ids of the stays that are erased or being erased. Loads leave them out.
-    pub erased_stays: BTreeSet<Pseudonym>,
+    pub erased_stays: Set<Pseudonym>,
     /// Those of them that may still be in a frame. Meanwhile training leaves their patients out.
     pub stays_to_remove: BTreeSet<Pseudonym>,
     /// Entries of which no copy is intact.

@@ -9,6 +9,9 @@
 //! 3. The state [adopts](adopt) the saved rows from the clone, and forgets the frozen ones.
 //!
 //! A clone reads from the snapshot that it was made with, so later saves never change its answers.
+//!
+//! A site has no database, and builds its tables anew at each start. Each of those moves its rows to a
+//! [`Scratch`] space by itself, once it has many.
 
 mod encoding;
 mod list;
@@ -17,13 +20,17 @@ mod memory;
 mod recent;
 mod saved;
 mod saving;
+mod scratch;
+mod set;
 #[cfg(test)]
 mod tests;
 
 pub use encoding::{Key, Value};
 pub use list::List;
 pub use map::Map;
-pub use memory::MemoryDatabase;
+pub use memory::{MemoryDatabase, MemoryShelf};
 pub use saving::{
     Batch, RawRow, Snapshot, Table, TableId, Tables, adopt, attach, freeze, unsaved_rows, write,
 };
+pub use scratch::{Scratch, Shelf};
+pub use set::Set;

@@ -8,8 +8,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{encode_key, encode_value};
-use crate::saved::{Changes, Saved};
-use crate::{Batch, Key, Snapshot, Table, TableId, Tables, Value};
+use crate::saved::{Changes, Saved, SavedRows};
+use crate::scratch::Spill;
+use crate::{Batch, Key, Scratch, Snapshot, Table, TableId, Tables, Value};
 
 /// An ordered map. Of its saved rows, the last `KEPT` stay in memory too.
 ///
@@ -23,6 +24,9 @@ pub struct Map<K, V, const KEPT: usize = { 1 << 17 }> {
     frozen: Option<Arc<Changes<K, V>>>,
     #[serde(skip)]
     saved: Option<Arc<Saved<K, V>>>,
+    /// Takes the place of the last two layers, in a map that is never saved.
+    #[serde(skip)]
+    spill: Option<Box<Spill>>,
 }
 
 impl<K, V, const KEPT: usize> Default for Map<K, V, KEPT> {
@@ -32,11 +36,27 @@ impl<K, V, const KEPT: usize> Default for Map<K, V, KEPT> {
             unsaved: Arc::default(),
             frozen: None,
             saved: None,
+            spill: None,
         }
     }
 }
 
 impl<K: Key, V: Value, const KEPT: usize> Map<K, V, KEPT> {
+    /// An empty map that [spills](Self::spill_to).
+    pub fn on(scratch: &Scratch, kept_rows: usize) -> Self {
+        let mut map = Self::default();
+        map.spill_to(scratch, kept_rows);
+        map
+    }
+
+    /// From now on, moves the rows in memory to `scratch` whenever there are `kept_rows` of them.
+    /// Such a map must not be saved or serialized.
+    pub fn spill_to(&mut self, scratch: &Scratch, kept_rows: usize) {
+        if self.spill.is_none() {
+            self.spill = Spill::new(scratch, kept_rows).map(Box::new);
+        }
+    }
+
     /// The value of `key`.
     #[inline]
     pub fn get(&self, key: K) -> Option<V> {
@@ -49,6 +69,7 @@ impl<K: Key, V: Value, const KEPT: usize> Map<K, V, KEPT> {
         let change = self.unsaved.get(&key).or_else(|| self.frozen_change(key));
         match change {
             Some(value) => value.as_ref().map(Cow::Borrowed),
+            None if let Some(spill) = self.spilled() => spill.get(key).map(Cow::Owned),
             None => self.saved()?.get(key),
         }
     }
@@ -63,12 +84,18 @@ impl<K: Key, V: Value, const KEPT: usize> Map<K, V, KEPT> {
 
     /// Sets the value of `key`.
     pub fn insert(&mut self, key: K, value: V) {
+        if let Some(spill) = &mut self.spill
+            && self.unsaved.len() >= spill.due_at_rows
+        {
+            spill.take(&mut self.unsaved);
+        }
         Arc::make_mut(&mut self.unsaved).insert(key, Some(value));
     }
 
     /// Removes the row of `key`, if there is one.
     pub fn remove(&mut self, key: K) {
         let is_only_here = self.frozen_change(key).is_none()
+            && self.spilled().is_none()
             && self.saved().is_none_or(|saved| saved.surely_lacks(key));
         let unsaved = Arc::make_mut(&mut self.unsaved);
         match is_only_here {
@@ -97,7 +124,10 @@ impl<K: Key, V: Value, const KEPT: usize> Map<K, V, KEPT> {
         let prefix = prefix_of(least);
         let mut unsaved = self.unsaved.range(least..);
         let mut frozen = self.frozen.as_ref().map(|frozen| frozen.range(least..));
-        let mut saved = self.saved().map(|saved| saved.starting_at(least, &prefix));
+        let mut saved = match self.spilled() {
+            Some(spill) => Some(SavedRows::without_tail(spill.starting_at(least))),
+            None => self.saved().map(|saved| saved.starting_at(least, &prefix)),
+        };
         let mut next_unsaved = unsaved.next();
         let mut next_frozen = frozen.as_mut().and_then(Iterator::next);
         let mut next_saved = saved.as_mut().and_then(Iterator::next);
@@ -149,6 +179,11 @@ impl<K: Key, V: Value, const KEPT: usize> Map<K, V, KEPT> {
     }
 
     #[inline]
+    fn spilled(&self) -> Option<&Spill> {
+        self.spill.as_deref().filter(|spill| spill.has_rows)
+    }
+
+    #[inline]
     fn frozen_change(&self, key: K) -> Option<&Option<V>> {
         self.frozen.as_ref()?.get(&key)
     }
@@ -181,6 +216,7 @@ impl<K: Key, V: Value, const KEPT: usize> Table for Map<K, V, KEPT> {
     }
 
     fn freeze(&mut self, last_id: &mut TableId) {
+        assert!(self.spill.is_none(), "a table that spills cannot be saved");
         self.id.get_or_insert_with(|| {
             *last_id += 1;
             *last_id

@@ -5,7 +5,7 @@ use std::io;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::sync::Arc;
 
-use crate::{Batch, RawRow, Snapshot, TableId, Tables};
+use crate::{Batch, RawRow, Shelf, Snapshot, TableId, Tables};
 
 /// A database in memory.
 #[derive(Clone)]
@@ -80,6 +80,44 @@ impl Snapshot for MemoryDatabase {
 
     fn give_up(&self, error: io::Error) -> ! {
         panic!("a row cannot be decoded: {error}")
+    }
+
+    fn kept_rows_max(&self) -> usize {
+        self.kept_rows_max
+    }
+}
+
+/// A [`Shelf`] in memory.
+#[derive(Clone)]
+pub struct MemoryShelf {
+    rows: BTreeMap<Vec<u8>, Vec<u8>>,
+    kept_rows_max: usize,
+}
+
+impl MemoryShelf {
+    /// An empty shelf. Each of its tables keeps at most this many rows for itself.
+    pub fn new(kept_rows_max: usize) -> Self {
+        Self {
+            rows: BTreeMap::new(),
+            kept_rows_max,
+        }
+    }
+}
+
+impl Shelf for MemoryShelf {
+    fn with(&self, rows: &mut dyn Iterator<Item = RawRow>) -> io::Result<Arc<dyn Shelf>> {
+        let mut next = self.clone();
+        next.rows.extend(rows);
+        Ok(Arc::new(next))
+    }
+
+    fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
+        self.rows.get(key).cloned()
+    }
+
+    fn starting_at(&self, least: &[u8]) -> Box<dyn Iterator<Item = RawRow> + '_> {
+        let rows = self.rows.range(least.to_vec()..);
+        Box::new(rows.map(|(key, value)| (key.clone(), value.clone())))
     }
 
     fn kept_rows_max(&self) -> usize {

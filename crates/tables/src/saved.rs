@@ -222,6 +222,15 @@ pub(crate) struct SavedRows<'a, K, V> {
     kept: std::slice::Iter<'a, (K, V)>,
 }
 
+impl<'a, K, V> SavedRows<'a, K, V> {
+    pub(crate) fn without_tail(rows: Rows<'a, K, V>) -> Self {
+        Self {
+            stored: Some(rows),
+            kept: [].iter(),
+        }
+    }
+}
+
 impl<K: Key, V: Value> Iterator for SavedRows<'_, K, V> {
     type Item = (K, V);
 

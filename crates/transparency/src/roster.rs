@@ -9,7 +9,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tamsin_tables::{Map, tables};
+use tamsin_tables::{Map, Scratch, tables};
 
 use crate::hash::{Hash, leaf_hash, node_hash};
 
@@ -21,6 +21,9 @@ const BUCKET_PSEUDONYMS: usize = 16;
 
 /// A hub has hundreds of rosters, so each keeps few of its saved nodes in memory.
 const KEPT_NODES: usize = 1 << 10;
+
+/// A site has one roster, of which so many nodes take about two megabytes.
+const UNSPILLED_NODES: usize = 1 << 13;
 
 /// The pseudonyms that one site has enrolled. A clone costs what that of a [`Map`] does.
 ///
@@ -81,6 +84,11 @@ impl Roster {
             len: 0,
             nodes,
         }
+    }
+
+    /// See [`Map::spill_to`].
+    pub fn spill_to(&mut self, scratch: &Scratch) {
+        self.nodes.spill_to(scratch, UNSPILLED_NODES);
     }
 
     /// Whether the pseudonym is enrolled.

@@ -38,8 +38,10 @@ impl Resources {
     /// The same for the stays alone. The ledger keeps a patient out by refusing to enrol them, but
     /// only the site can keep a stay out.
     pub fn suppress_stays(&self, ids: &[Pseudonym]) {
-        let stays = ids.iter().filter(|id| id.is_stay());
-        self.store.index.write().erased_stays.extend(stays);
+        let mut index = self.store.index.write();
+        for &stay in ids.iter().filter(|id| id.is_stay()) {
+            index.erased_stays.insert(stay);
+        }
     }
 
     pub fn holdings(&self) -> Vec<(Pseudonym, Holding)> {

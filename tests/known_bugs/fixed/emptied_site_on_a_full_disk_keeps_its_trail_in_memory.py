@@ -34,14 +34,20 @@ def check() -> str:
         f"BUG: the site took {used >> 20} MiB, which is more than its trail has",
     )
     erase(c, "site-1", "bob")
-    need("control" in sys.argv or c.call("site-1", "/v1/audit-trail/latest").status == 503, "BUG: a trail with holes is shown")
+    need(
+        "control" in sys.argv or c.call("site-1", "/v1/audit-trail/latest").status == 503,
+        "BUG: a trail with holes is shown",
+    )
     subprocess.run(["mount", "-o", "remount,size=1g", data], check=True)
     actions, cursor = [], ""
     while cursor is not None:
         page = c.ask("site-1", f"/v1/audit-trail/latest{cursor}")
         actions += [event["action"] for event in page["events"]]
         cursor = page.get("older") and f"?before={page['older']}"
-    need(actions.count("looked_up") >= LOOK_UPS and "gap" not in actions, f"BUG: the trail has only {len(actions)} events, or a gap")
+    need(
+        actions.count("looked_up") >= LOOK_UPS and "gap" not in actions,
+        f"BUG: the trail has only {len(actions)} events, or a gap",
+    )
     return f"ok: {used >> 20} MiB"
 
 

@@ -4,12 +4,20 @@
 
 use tamsin_protocol::hub::Hub;
 use tamsin_protocol::{LogIndex, State};
-use tamsin_tables::MemoryDatabase;
+use tamsin_tables::{MemoryDatabase, MemoryShelf, Scratch};
 
 /// One seed in this many has a database, since reading from one is slow.
 const SEEDS_APART: u64 = 7;
 /// A save takes this many entries, and the next begins as many later.
 const STEP_ENTRIES: LogIndex = 5;
+
+/// In as many other seeds, the sites move nearly all their rows to a scratch space.
+pub(crate) fn scratch_for_seed(seed: u64) -> Scratch {
+    match seed % SEEDS_APART {
+        1 => Scratch::new(MemoryShelf::new(1 + seed as usize % 9)),
+        _ => Scratch::default(),
+    }
+}
 
 pub(crate) struct Database {
     rows: MemoryDatabase,

@@ -92,7 +92,7 @@ impl RecoveryLog {
     }
 
     pub fn enrolled(&self) -> Patients {
-        self.memory.roster.iter().copied().collect()
+        self.memory.roster.iter().collect()
     }
 
     pub fn configuration(&self) -> Option<&Configuration> {

@@ -131,10 +131,12 @@ impl SiteProcess {
             lease_ms: env.scenario.lease_ms,
         };
         env.soon(TICK_MS, Event::Site(process, Input::Tick));
+        let mut memory = disk.recovery_log.memory.clone();
+        memory.spill_to(crate::database::scratch_for_seed(env.scenario.seed));
         Self {
             index,
             process,
-            site: Site::new(settings, disk.recovery_log.memory.clone()),
+            site: Site::new(settings, memory),
             engine: Engine::open(env, process, index, disk),
             links: vec![None; env.scenario.hubs],
             greeted_by: None,
@@ -492,6 +494,7 @@ impl SiteProcess {
             }
             Output::Reprieve(patients) => self.engine.reprieve(patients),
             Output::SetAside(changes) => self.engine.set_aside(changes),
+            Output::AttestedEarlier(ids) => self.engine.attested(&Vec::from_iter(ids.iter())),
             Output::Attested(pseudonyms) => self.engine.attested(&pseudonyms),
             Output::Install {
                 version,

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tamsin_tables::{Scratch, Set};
 use tamsin_transparency::{Hash, Roster};
 
 use super::expected::{Confirmations, Standing};
@@ -15,12 +16,14 @@ use crate::{Claim, Holding, Pseudonym, RosterStatus, RosterSummary, Seal, SiteId
 pub(super) struct Holdings {
     secret: [u8; 32],
     roster: Roster,
+    /// Those on the roster who are not erased. Unlike the roster, they are all in memory.
+    held: BTreeSet<Pseudonym>,
     /// The digests of the [expected](Self::expected) listings. Nothing until the first welcome.
     digests: Option<RosterDigests>,
     /// Whether the last welcome began an ordinary session with a ledger that had lost nothing.
     pub(super) is_of_whole_ledger: bool,
     /// Pseudonyms that the ledger has told this site are erased.
-    erased: BTreeSet<Pseudonym>,
+    erased: Set<Pseudonym>,
     /// Pending erasures whose retraining is not attested in the ledger yet, each with the most
     /// that is attested there or on its way.
     owed: BTreeMap<Pseudonym, Option<Claim>>,
@@ -38,7 +41,7 @@ pub(super) struct CatchUp {
     /// Pending erasures, and erased patients that came back with an old disk.
     pub(super) to_erase: Vec<Pseudonym>,
     /// Patients long gone, of whom the disk need keep no note.
-    pub(super) attested: Vec<Pseudonym>,
+    pub(super) attested: Set<Pseudonym>,
     /// Loads that reached the disk but not the ledger, and those that only the site remembers.
     pub(super) unconfirmed: Vec<(Pseudonym, Seal)>,
     /// Patients whose holdings do not tell whether the disk has what was confirmed, or in which
@@ -46,18 +49,10 @@ pub(super) struct CatchUp {
     pub(super) to_compare: Vec<Pseudonym>,
 }
 
-/// The roster that a welcome lists. It also lists the site's erased stays, which are on no roster.
-pub(super) fn roster_in(site: SiteId, listings: &[(Pseudonym, RosterStatus)]) -> Roster {
-    let patients = listings.iter().filter(|(id, _)| !id.is_stay());
-    let mut roster = Roster::new(site.0);
-    roster.extend(&Vec::from_iter(patients.map(|(patient, _)| patient.0)));
-    roster
-}
-
 impl Holdings {
     /// What a site knows before any welcome.
     pub(super) fn remembered(site: SiteId, secret: [u8; 32], memory: &Memory) -> Self {
-        let mut this = Self::empty(site, secret);
+        let mut this = Self::after_erasing(site, secret, &Set::default(), &memory.scratch);
         this.digests = None;
         this.reconcile(
             None,
@@ -70,14 +65,30 @@ impl Holdings {
         this
     }
 
-    pub(super) fn empty(site: SiteId, secret: [u8; 32]) -> Self {
-        let (erased, owed, confirmed, doubted, forfeited) = Default::default();
+    /// The holdings of a site that has nobody but these patients and stays, who are long `gone`.
+    pub(super) fn after_erasing(
+        site: SiteId,
+        secret: [u8; 32],
+        gone: &Set<Pseudonym>,
+        scratch: &Scratch,
+    ) -> Self {
+        let (mut roster, mut digests) = (Roster::new(site.0), RosterDigests::default());
+        roster.spill_to(scratch);
+        for mut part in gone.parts() {
+            part.retain(|id| !id.is_stay());
+            for &patient in &part {
+                digests.toggle((patient, RosterStatus::Attested));
+            }
+            roster.extend(&Vec::from_iter(part.iter().map(|patient| patient.0)));
+        }
+        let (held, owed, confirmed, doubted, forfeited) = Default::default();
         Self {
             secret,
-            roster: Roster::new(site.0),
-            digests: Some(RosterDigests::default()),
+            roster,
+            held,
+            digests: Some(digests),
             is_of_whole_ledger: false,
-            erased,
+            erased: gone.clone(),
             owed,
             confirmed,
             doubted,
@@ -85,8 +96,8 @@ impl Holdings {
         }
     }
 
-    /// Judges patients afresh by the ledger's `listings`, their frames and the `memory`. Those are
-    /// `only` the given ones, or else everyone, for which the holdings must be [empty](Self::empty).
+    /// Judges patients afresh by the ledger's `listings`, their frames and the `memory`. Those are `only`
+    /// the given ones, or else all but those with whom the holdings were [just made](Self::after_erasing).
     pub(super) fn reconcile(
         &mut self,
         only: Option<&BTreeSet<Pseudonym>>,
@@ -107,10 +118,11 @@ impl Holdings {
             own.or_insert_with(|| Vec::with_capacity(1)).push(holding);
         }
         let patients = listings.iter().filter(|(id, _)| !id.is_stay());
-        let listed = patients.map(|(pseudonym, _)| pseudonym.0);
-        let new = Vec::from_iter(listed.filter(|pseudonym| !self.roster.contains(pseudonym)));
+        let mut new = Vec::from_iter(patients.map(|(pseudonym, _)| pseudonym.0));
+        new.retain(|&pseudonym| self.held.insert(Pseudonym(pseudonym)));
         self.roster.extend(&new);
         let mut catch_up = CatchUp::default();
+        catch_up.attested.spill_to(&memory.scratch);
         let mut in_ledger = BTreeMap::new();
         for &(pseudonym, listing) in listings {
             self.toggle((!pseudonym.is_stay()).then_some((pseudonym, listing)));
@@ -118,16 +130,15 @@ impl Holdings {
                 in_ledger.extend(seal.map(|seal| (pseudonym, seal)));
                 continue;
             }
-            self.erased.insert(pseudonym);
+            self.held.remove(&pseudonym);
+            self.erased.extend([pseudonym]);
             let is_owed = listing.awaits(Claim::Retrained);
             let claimed = (listing == RosterStatus::Purged).then_some(Claim::Purged);
             self.owed.extend(is_owed.then_some((pseudonym, claimed)));
-            let list = if is_owed || frames.contains_key(&pseudonym) {
-                &mut catch_up.to_erase
-            } else {
-                &mut catch_up.attested
-            };
-            list.push(pseudonym);
+            match is_owed || frames.contains_key(&pseudonym) {
+                true => catch_up.to_erase.push(pseudonym),
+                false => catch_up.attested.extend([pseudonym]),
+            }
         }
         // These include strays, whom the site is about to put back on its roster.
         let losses = BTreeMap::from_iter(memory.losses.iter().copied());
@@ -136,7 +147,7 @@ impl Holdings {
             let known = sealed.chain(memory.confirmed.keys()).chain(frames.keys());
             known.copied().collect()
         });
-        for pseudonym in Vec::from_iter(known.difference(&self.erased).copied()) {
+        for pseudonym in Vec::from_iter(known.into_iter().filter(|&id| !self.is_erased(id))) {
             let frames = frames.remove(&pseudonym).unwrap_or_default();
             let listed = in_ledger.get(&pseudonym).copied();
             let in_ledger = listed.map(|seal| seal.open(&secret));
@@ -153,7 +164,7 @@ impl Holdings {
             if expected != in_ledger.unwrap_or_default() {
                 let seal = expected.seal(&secret);
                 catch_up.unconfirmed.push((pseudonym, seal));
-                if self.roster.contains(&pseudonym.0) {
+                if self.held.contains(&pseudonym) {
                     self.toggle(Some((pseudonym, RosterStatus::Held(listed))));
                     self.toggle(Some((pseudonym, RosterStatus::Held(Some(seal)))));
                 }
@@ -174,29 +185,39 @@ impl Holdings {
 
     /// Whether the ledger has told this site nothing about `pseudonym`.
     pub(super) fn is_unknown(&self, pseudonym: Pseudonym) -> bool {
-        !self.roster.contains(&pseudonym.0) && !self.erased.contains(&pseudonym)
+        !self.held.contains(&pseudonym) && !self.erased.contains(&pseudonym)
+    }
+
+    pub(super) fn is_erased(&self, pseudonym: Pseudonym) -> bool {
+        !self.held.contains(&pseudonym) && self.erased.contains(&pseudonym)
     }
 
     /// How the ledger probably lists `pseudonym`, if that is on the roster. Every erasure counts as
     /// attested, because a welcome names those that are not.
     pub(super) fn expected(&self, pseudonym: Pseudonym) -> Option<Listing> {
-        if !self.roster.contains(&pseudonym.0) {
-            return None;
-        } else if self.erased.contains(&pseudonym) {
-            return Some((pseudonym, RosterStatus::Attested));
+        if !self.held.contains(&pseudonym) {
+            let is_listed = self.erased.contains(&pseudonym) && self.roster.contains(&pseudonym.0);
+            return is_listed.then_some((pseudonym, RosterStatus::Attested));
         }
         let confirmed = self.confirmed.get(&pseudonym);
         let seal = confirmed.map(|holding| holding.seal(&self.secret));
         Some((pseudonym, RosterStatus::Held(seal)))
     }
 
-    pub(super) fn expected_listings(&self) -> Vec<Listing> {
-        let pseudonyms = self.roster.iter().map(Pseudonym);
-        pseudonyms.filter_map(|id| self.expected(id)).collect()
+    /// In order.
+    pub(super) fn expected_listings(&self) -> impl Iterator<Item = Listing> {
+        self.roster
+            .iter()
+            .map(Pseudonym)
+            .filter_map(|id| match self.held.contains(&id) {
+                true => self.expected(id),
+                false => Some((id, RosterStatus::Attested)),
+            })
     }
 
-    pub(super) fn erased_stays(&self) -> Vec<Pseudonym> {
-        Vec::from_iter(self.erased.iter().copied().filter(|id| id.is_stay()))
+    /// Patients and stays alike.
+    pub(super) fn erased(&self) -> &Set<Pseudonym> {
+        &self.erased
     }
 
     /// Summarizes the expected listings, but for the `unsure` patients. Nothing until the first welcome.
@@ -223,7 +244,9 @@ impl Holdings {
 
     /// Takes a patient out of everything but the roster, to be judged afresh.
     fn forget(&mut self, pseudonym: Pseudonym) {
-        self.toggle(self.expected(pseudonym));
+        let listing = self.expected(pseudonym);
+        self.toggle(listing);
+        self.held.extend(listing.map(|_| pseudonym));
         self.erased.remove(&pseudonym);
         self.owed.remove(&pseudonym);
         self.confirmed.remove(&pseudonym);
@@ -232,17 +255,24 @@ impl Holdings {
 
     /// The patients for whom something is left to do or to save, even if no ledger or disk has changed.
     pub(super) fn unsettled<'a>(&'a self, memory: &'a Memory) -> impl Iterator<Item = Pseudonym> {
-        let unsaved = self.erased.difference(&memory.roster);
+        let unsaved = self
+            .erased
+            .iter()
+            .filter(|id| id.is_stay() || !memory.roster.contains(id));
         self.owed
             .keys()
             .chain(&self.doubted)
-            .chain(unsaved)
             .copied()
+            .chain(unsaved)
     }
 
     /// What was last confirmed of each patient who is not erased, in order.
     pub(super) fn all_confirmed(&self) -> impl Iterator<Item = (&Pseudonym, &Holding)> {
         self.confirmed.iter()
+    }
+
+    pub(super) fn roster(&self) -> &Roster {
+        &self.roster
     }
 
     pub(super) fn root(&self) -> Hash {
@@ -263,6 +293,9 @@ impl Holdings {
         let added = Vec::from_iter(pseudonyms.iter().map(|pseudonym| pseudonym.0));
         self.roster.extend(&added);
         for &pseudonym in pseudonyms {
+            if !self.erased.contains(&pseudonym) {
+                self.held.insert(pseudonym);
+            }
             self.toggle(self.expected(pseudonym));
         }
     }
@@ -281,6 +314,7 @@ impl Holdings {
     pub(super) fn unenrol(&mut self, pseudonyms: &[Pseudonym]) {
         for &pseudonym in pseudonyms {
             self.toggle(self.expected(pseudonym));
+            self.held.remove(&pseudonym);
         }
         let removed = Vec::from_iter(pseudonyms.iter().map(|pseudonym| pseudonym.0));
         self.roster.remove(&removed);
@@ -289,10 +323,13 @@ impl Holdings {
     /// The ledger would not enrol `pseudonyms`, because they are erased.
     pub(super) fn refuse(&mut self, pseudonyms: &[Pseudonym]) {
         for &pseudonym in pseudonyms {
-            self.change(pseudonym, |this| {
-                this.erased.insert(pseudonym);
-                this.confirmed.remove(&pseudonym);
-            });
+            if self.held.contains(&pseudonym) {
+                self.toggle(self.expected(pseudonym));
+                self.toggle(Some((pseudonym, RosterStatus::Attested)));
+                self.held.remove(&pseudonym);
+            }
+            self.erased.extend([pseudonym]);
+            self.confirmed.remove(&pseudonym);
         }
     }
 
@@ -313,9 +350,9 @@ impl Holdings {
 
     /// Those of `pseudonyms` whose records may be written, each with what was last confirmed.
     pub(super) fn enrolled(&self, pseudonyms: &[Pseudonym]) -> Vec<(Pseudonym, Option<Holding>)> {
-        let allowed = pseudonyms.iter().filter(|pseudonym| {
-            self.roster.contains(&pseudonym.0) && !self.erased.contains(pseudonym)
-        });
+        let allowed = pseudonyms
+            .iter()
+            .filter(|pseudonym| self.held.contains(pseudonym));
         allowed
             .map(|&pseudonym| (pseudonym, self.confirmed.get(&pseudonym).cloned()))
             .collect()
@@ -325,7 +362,7 @@ impl Holdings {
     pub(super) fn confirm(&mut self, holdings: &[(Pseudonym, Holding)]) -> Vec<(Pseudonym, Seal)> {
         let mut seals = Vec::new();
         for &(pseudonym, ref holding) in holdings {
-            if self.erased.contains(&pseudonym) {
+            if self.is_erased(pseudonym) {
                 continue;
             }
             let confirmed = self.confirmed.get(&pseudonym).cloned().unwrap_or_default();

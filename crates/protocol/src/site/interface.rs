@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use itertools::Itertools;
+use tamsin_tables::Set;
 
 use super::memory::Note;
 #[cfg(doc)]
@@ -175,6 +176,8 @@ pub enum Output {
     Reprieve(BTreeSet<Pseudonym>),
     /// The purges of these patients need not be remembered any more.
     Attested(Vec<Pseudonym>),
+    /// The same for the patients and stays that a welcome shows to be long gone, who may be millions.
+    AttestedEarlier(Set<Pseudonym>),
     /// Serves new predictions from this version, leased until then. Once nothing can answer from it
     /// any more, the driver calls [`Site::released`]. A fence waits for those before `watermark`.
     /// A version is installed again, and so released again, as more of its members arrive.

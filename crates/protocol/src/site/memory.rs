@@ -1,9 +1,10 @@
 //! What a site keeps on its disk about the ledger.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tamsin_tables::{Scratch, Set};
 
 use crate::{
     Bookmark, Holding, Pseudonym, Receipt, ReceiptTag, Seal, SignedConfiguration, SignedHead,
@@ -20,13 +21,13 @@ pub struct Memory {
     pub configuration: Option<Arc<SignedConfiguration>>,
     /// Everyone whom it has ever enrolled. Records alone would not tell of patients who are erased,
     /// or who are only in a backup.
-    pub roster: BTreeSet<Pseudonym>,
+    pub roster: Set<Pseudonym>,
     /// The receipts that it has. An index may send all its links every night, and a job all its requests.
-    pub receipts: BTreeSet<ReceiptTag>,
+    pub receipts: Set<ReceiptTag>,
     /// The latest start of each site that it has a receipt for.
     pub starts: BTreeMap<SiteId, Start>,
     /// The erased stays that it has receipts for, which are probably those that the ledger lists for it.
-    pub erased_stays: BTreeSet<Pseudonym>,
+    pub erased_stays: Set<Pseudonym>,
     /// How far its sealed copies go.
     pub bookmark: Option<Bookmark>,
     /// What was last confirmed of each patient who is not erased. It is durable before a load is
@@ -51,25 +52,43 @@ pub struct Memory {
     /// The head of the last acknowledgement or page, as noted off the disk. It shows the ledger's loss
     /// of that even if the disk has gone back too. After a reboot there is none until the next page.
     pub witnessed: Option<SignedHead>,
+    /// Where the site keeps whatever grows with its erasures. [`Self::spill_to`] sets it.
+    pub scratch: Scratch,
 }
 
 impl Memory {
+    /// Has all that grows with the erasures kept in `scratch`.
+    pub fn spill_to(&mut self, scratch: Scratch) {
+        self.roster.spill_to(&scratch);
+        self.receipts.spill_to(&scratch);
+        self.erased_stays.spill_to(&scratch);
+        self.scratch = scratch;
+    }
+
     /// Returns whether `receipt` is new.
     pub(super) fn take_in(&mut self, receipt: &Receipt) -> bool {
+        let is_new = !self.receipts.contains(&receipt.tag());
+        if is_new {
+            self.add(receipt);
+        }
+        is_new
+    }
+
+    fn add(&mut self, receipt: &Receipt) {
         if let Subject::Start(start) = receipt.subject {
             let latest = self.starts.entry(start.site).or_insert(start);
             *latest = start.max(*latest);
         }
         let erased = receipt.request().map(|request| request.pseudonym);
         self.erased_stays.extend(erased.filter(|id| id.is_stay()));
-        self.receipts.insert(receipt.tag())
+        self.receipts.extend([receipt.tag()]);
     }
 
     /// Takes in a note that an earlier run saved.
     pub fn recall(&mut self, note: Note) {
         match note {
-            Note::Receipt(receipt) => _ = self.take_in(&receipt),
-            Note::Enrolled(pseudonym) => _ = self.roster.insert(pseudonym),
+            Note::Receipt(receipt) => self.add(&receipt),
+            Note::Enrolled(pseudonym) => self.roster.extend([pseudonym]),
             Note::UnknownLoss(stands) => {
                 (self.has_unknown_loss, self.has_written_off) = (stands, !stands)
             }

@@ -29,7 +29,7 @@ use std::sync::Arc;
 use self::core::Core;
 use self::exchange::Exchange;
 use self::expected::Standing;
-use self::expected_roster::ExpectedRoster;
+use self::expected_roster::{Agenda, ExpectedRoster};
 use self::holdings::Holdings;
 use self::interface::Verdict;
 pub use self::interface::{
@@ -155,7 +155,7 @@ impl Site {
             core.send(ToHub::Renew { asked_at });
         }
         self.expected_roster = ExpectedRoster::of(core);
-        if let Some(digest) = self.expected_roster.stays_digest()
+        if let Some(digest) = self.expected_roster.stays_digest(core)
             && wire_format > WireFormat::PREVIOUS
         {
             core.send(ToHub::ExpectsStays(digest));
@@ -218,7 +218,8 @@ impl Site {
     pub fn receive(&mut self, now: Millis, message: ToSite, disk: &dyn Disk) {
         // Each hello begins a new expectation, so this holds whatever has become of the session.
         if let ToSite::StaysAsExpected = message {
-            return self.expected_roster.confirm_stays();
+            self.expected_roster.are_stays_confirmed = true;
+            return;
         }
         if self.leaving.is_some() {
             return self.receive_while_leaving(&message);
@@ -226,7 +227,7 @@ impl Site {
         let verdict = match (&mut self.link, message) {
             (Link::Down, _) => return,
             (Link::Greeted, ToSite::RosterPart(listings)) => {
-                self.expected_roster.received.extend(listings);
+                self.expected_roster.receive(listings);
                 return self.core.send(ToHub::RosterPartReceived);
             }
             (Link::Greeted, ToSite::Welcome(welcome)) => {
@@ -275,7 +276,7 @@ impl Site {
 
     /// The whole roster that the site would make of `welcome`, if that answered its last hello.
     pub fn roster_shown_by(&self, welcome: &Welcome) -> Vec<(Pseudonym, RosterStatus)> {
-        self.expected_roster.whole(&self.core, welcome)
+        self.expected_roster.whole(&self.core, welcome).collect()
     }
 
     fn end_session(&mut self, trouble: Option<Trouble>) {
@@ -614,20 +615,23 @@ impl Core {
         disk: &dyn Disk,
     ) -> Verdict<Link> {
         let (mut on_disk, rivals) = (disk.holdings(), disk.rivals());
+        let changes = expected.changes(self, &welcome, &mut on_disk, &rivals);
         // From here on, the roster and the disk have only the patients who must be judged afresh.
-        let only;
-        (only, welcome.roster) = match expected.changes(self, &welcome, &mut on_disk, &rivals) {
-            Some((changed, listings)) => {
-                on_disk.retain(|(pseudonym, _)| changed.contains(pseudonym));
-                (Some(changed), listings)
-            }
-            None => (None, expected.whole(self, &welcome)),
-        };
+        if let Some(changed) = changes.as_ref().and_then(|agenda| agenda.only.as_ref()) {
+            on_disk.retain(|(pseudonym, _)| changed.contains(pseudonym));
+        }
+        let stored = on_disk.iter().chain(&rivals);
+        let mut known = BTreeSet::from_iter(stored.map(|&(pseudonym, _)| pseudonym));
+        let Agenda {
+            only,
+            listings,
+            mut gone,
+            remembered,
+        } = changes.unwrap_or_else(|| expected.everyone(self, &welcome, &known));
+        welcome.roster = listings;
         drop(expected);
         let has_head = self.memory.head.is_some();
         self.quotas_used_up.clone_from(&welcome.quotas_used_up);
-        let stored = on_disk.iter().chain(&rivals);
-        let mut known = BTreeSet::from_iter(stored.map(|&(pseudonym, _)| pseudonym));
         let history = History::open(self, &welcome, &known)?;
         if !welcome.vouched && (welcome.halted || !history.is_consistent()) {
             // Another history may take them back.
@@ -638,11 +642,7 @@ impl Core {
             .iter()
             .map(|&(pseudonym, _)| pseudonym)
             .collect();
-        if let Some(changed) = &only {
-            known.extend(changed.intersection(&self.memory.roster));
-        } else {
-            known.extend(&self.memory.roster);
-        }
+        known.extend(remembered);
         let (erased, strays): (Vec<Pseudonym>, Vec<_>) =
             (known.difference(&listed)).partition(|stray| self.erased_strays.contains(stray));
         let has_given_back = has_head && welcome.vouched && !welcome.halted && !self.is_removed();
@@ -654,10 +654,13 @@ impl Core {
         );
         let (holdings, roster) = (&mut self.holdings, &welcome.roster);
         if only.is_none() {
-            *holdings = Holdings::empty(self.settings.incarnation.site, self.settings.secret);
+            let (site, secret) = (self.settings.incarnation.site, self.settings.secret);
+            *holdings = Holdings::after_erasing(site, secret, &gone, &self.memory.scratch);
         }
         let mut catch_up =
             holdings.reconcile(only.as_ref(), roster, on_disk, rivals, &self.memory, ledger);
+        gone.extend(catch_up.attested.iter());
+        catch_up.attested = gone;
         (holdings.is_of_whole_ledger, self.losses_saved) = (false, false);
         self.save_losses(disk);
         let diverged = !history.is_consistent();

@@ -120,8 +120,10 @@ impl Session {
         core.trouble = None;
         core.exchange.begin_session();
         core.versions.begin_session();
-        core.outputs
-            .extend([Output::Follow(plans), Output::Attested(catch_up.attested)]);
+        core.outputs.extend([
+            Output::Follow(plans),
+            Output::AttestedEarlier(catch_up.attested),
+        ]);
         core.reset_set_aside(set_aside, &catch_up.to_erase);
         session.reprieves.welcome(reprieves);
         session.batch(core, last_erasure, catch_up.to_erase);

@@ -26,9 +26,17 @@ pub(crate) struct Label {
 impl Label {
     /// Whether the checkpoint has seen any of the `erased`.
     pub fn is_tainted(&self, erased: &BTreeSet<Pseudonym>) -> bool {
+        self.has_seen_any(|span| erased.range(span).copied())
+    }
+
+    /// The same, given a way to list the erased `within` a range.
+    pub fn has_seen_any<I: Iterator<Item = Pseudonym>>(
+        &self,
+        within: impl FnOnce(RangeInclusive<Pseudonym>) -> I,
+    ) -> bool {
         // A shard's pseudonyms are neighbours, so few of the erased lie between its ends.
         self.span()
-            .is_some_and(|span| erased.range(span).any(|&id| self.has_seen(id)))
+            .is_some_and(|span| within(span).any(|id| self.has_seen(id)))
     }
 
     /// Whether the checkpoint has seen the patient or the stay with this id.

@@ -7,6 +7,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use tamsin_protocol::{Digest, Layout, Pseudonym, ShardHead};
 use tamsin_store::{Disk, Error, Index, Secret};
+use tamsin_tables::{Scratch, Set};
 
 use super::file;
 use super::folder::Folder;
@@ -139,7 +140,7 @@ struct Inventory {
     in_use: BTreeMap<PathBuf, CheckpointFile>,
     trash: Vec<CheckpointFile>,
     /// No file in use has seen any of these patients.
-    erased: BTreeSet<Pseudonym>,
+    erased: Set<Pseudonym>,
     /// Deleted, but not durably.
     unsynced: bool,
     next_serial: u64,
@@ -150,7 +151,8 @@ struct Inventory {
 impl Inventory {
     /// Takes a file into use, unless it is tainted.
     fn admit(&mut self, file: &CheckpointFile) -> bool {
-        let is_clean = !file.is_tainted(&self.erased);
+        let is_tainted = |label: &Arc<Label>| label.has_seen_any(|span| self.erased.range(span));
+        let is_clean = !file.label.iter().any(is_tainted);
         if is_clean {
             self.in_use.insert(file.path.clone(), file.clone());
             self.files += 1;
@@ -321,6 +323,10 @@ impl CheckpointStore {
             },
             evacuated: Mutex::default(),
         })
+    }
+
+    pub fn spill_to(&self, scratch: &Scratch) {
+        self.inventory.lock().erased.spill_to(scratch);
     }
 
     /// Makes trash of every file that saw any of these patients, whoever still holds it, and lets

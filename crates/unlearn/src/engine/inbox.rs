@@ -38,6 +38,7 @@ pub(crate) struct Requests {
     pub set_aside: Vec<(Pseudonym, bool)>,
     pub reprieved: Option<BTreeSet<Pseudonym>>,
     pub attested: Vec<Pseudonym>,
+    pub attested_earlier: Vec<tamsin_tables::Set<Pseudonym>>,
     /// The store lets one load commit at a time.
     pub commit: Option<Commit>,
     pub removal: Option<Removal>,

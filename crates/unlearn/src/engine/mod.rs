@@ -67,10 +67,11 @@ impl Engine {
         settings: Settings,
         report: Box<dyn Fn(Report) + Send + Sync>,
     ) -> Result<Self, Error> {
-        let (scheduler, inbox) = (
+        let (mut scheduler, inbox) = (
             Scheduler::open(disk, &settings)?,
             Arc::new(Inbox::default()),
         );
+        scheduler.spill_to(&tamsin_scratch::in_folder(&settings.dir));
         let (resources, loader, its_inbox) = (
             scheduler.resources.clone(),
             scheduler.loader.clone(),
@@ -272,6 +273,14 @@ impl Engine {
         self.resources.suppress_stays(pseudonyms);
         self.inbox
             .post_quietly(|requests| requests.attested.extend(pseudonyms));
+    }
+
+    /// The same for more than the memory may have room for.
+    pub fn attested_earlier(&self, ids: tamsin_tables::Set<Pseudonym>) {
+        ids.parts()
+            .for_each(|part| self.resources.suppress_stays(&part));
+        self.inbox
+            .post_quietly(|requests| requests.attested_earlier.push(ids));
     }
 
     /// Stores records, and returns once they are durable. After an error some may be stored;

@@ -26,6 +26,7 @@ pub(crate) fn run(scheduler: Scheduler, inbox: &Inbox, report: &dyn Fn(Report)) 
                 set_aside,
                 reprieved,
                 attested,
+                attested_earlier,
                 commit,
                 removal,
                 finished,
@@ -49,6 +50,9 @@ pub(crate) fn run(scheduler: Scheduler, inbox: &Inbox, report: &dyn Fn(Report)) 
                 scheduler.finish_removal(removal);
             }
             scheduler.attested(&attested);
+            for ids in attested_earlier {
+                ids.parts().for_each(|part| scheduler.attested(&part));
+            }
             // Before the commit, which may have the first records of one of these patients.
             scheduler.set_aside(set_aside);
             let committed = commit.map(|Commit { entries, done }| {

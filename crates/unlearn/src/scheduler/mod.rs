@@ -155,6 +155,15 @@ impl Scheduler {
         })
     }
 
+    /// Has all that grows with the erasures kept in `scratch`.
+    pub fn spill_to(&mut self, scratch: &tamsin_tables::Scratch) {
+        self.resources.checkpoint_store.spill_to(scratch);
+        self.stays.looked_for.spill_to(scratch);
+        let mut index = self.resources.store.index.write();
+        index.suppressed.spill_to(scratch);
+        index.erased_stays.spill_to(scratch);
+    }
+
     /// See [`Engine::follow`](crate::Engine::follow).
     pub fn follow(&mut self, serving: TrainingPlan, candidate: Option<TrainingPlan>) {
         self.follow_plans(TrainingPlans {

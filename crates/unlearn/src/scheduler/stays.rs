@@ -7,10 +7,11 @@
 //!
 //! The patient's shards pause for the second step, so that they are nearly always trained only once.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tamsin_protocol::{Holding, Pseudonym};
+use tamsin_tables::Set;
 
 use super::Scheduler;
 use crate::Timestamp;
@@ -37,7 +38,7 @@ pub(super) struct StayRemovals {
     /// Whether the stays of the process's first batch have been removed, or have found the disk full.
     has_caught_up: bool,
     /// The stays that were erased long ago, and that this process has looked for on its disk.
-    looked_for: HashSet<Pseudonym>,
+    pub(super) looked_for: Set<Pseudonym>,
 }
 
 impl StayRemovals {

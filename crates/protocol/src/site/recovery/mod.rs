@@ -12,7 +12,6 @@ use tamsin_transparency::Roster;
 pub(super) use self::history::History;
 pub(super) use self::restoring::Restoring;
 use super::core::Core;
-use super::holdings::roster_in;
 use super::interface::{ClientRequest, Outcome, Recalled, Trouble, Verdict};
 use crate::hub::CALL_PATIENTS_MAX;
 use crate::{
@@ -58,7 +57,7 @@ impl Recovery {
     ) -> Self {
         core.serving.withdraw(&mut core.outputs);
         core.trouble = welcome.halted.then_some(Trouble::Halted);
-        let roster = roster_in(core.settings.incarnation.site, &welcome.roster);
+        let roster = core.holdings.roster().clone();
         let halted = welcome.halted;
         let restoring = Restoring::begin(core, halted || !history.is_consistent());
         let stands = core.memory.has_unknown_loss;
