@@ -10,6 +10,7 @@
 
 **Cost.** Such a hospital holds up the switch until it lowers `min_serving_share`, or the switch is forced. If members are shared, it still counts only its own.
 
-**What is left.** By reading, a hospital with no records at all is ready for members that stay at home without a base, though it will have no model.
+**A hospital with no records at all** was still ready for members that stay at home without a base, since it has no shard that could lack one. It is now not ready once it has been seen to answer beside that candidate, so the switch must be forced or wait for its first load. A federation that has no records yet is not held up.
 
 **Tests.** `test_a_site_that_answers_from_its_base_alone_is_not_ready_to_drop_it` and `test_a_site_is_not_ready_for_a_candidate_that_its_min_serving_share_would_refuse` were seen to fail first.
+So was `test_an_empty_hospital_is_ready_for_a_model_that_it_would_lack_only_if_it_has_none_now`.

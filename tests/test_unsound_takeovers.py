@@ -131,6 +131,24 @@ def load_twelve_septic_hours(net: Federation) -> None:
     net.persist("site-1", "/v1/records", data=table, headers={"Content-Type": "text/csv"})
 
 
+@pytest.mark.parametrize("others_have_records", [True, False])
+def test_an_empty_hospital_is_ready_for_a_model_that_it_would_lack_only_if_it_has_none_now(
+    federation: Callable[..., Federation], tmp_path: Path, others_have_records: bool
+) -> None:
+    worker = plain_worker(tmp_path)
+    net = federation(2, "--approvals", 1, "--worker", worker).start()
+    if others_have_records:
+        net.load("site-1", PATIENTS)
+        net.settle()
+    tamsin("model", "propose", net.folder / "site-1", "--worker", worker, "--no-base")
+
+    def waiting_for() -> object:
+        return net.persist("site-1", "/v1/model")["waiting_for"]
+
+    eventually(lambda: not waiting_for() or "has no records" in str(waiting_for()))
+    assert ("has no records" in str(waiting_for())) == others_have_records
+
+
 def with_layout_held_back(federation: Callable[..., Federation], worker: str, *flags: str) -> Federation:
     net = federation(1, "--worker", worker, "--memory-bytes", 10_000_000, *flags).start()
     load_twelve_septic_hours(net)

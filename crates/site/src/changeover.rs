@@ -9,7 +9,12 @@ use crate::work::spawn_blocking;
 
 const REPORT_EVERY: Duration = Duration::from_secs(1);
 
+const NO_RECORDS: &str = "the new model is not ready, because this hospital has no records, and could not \
+                          answer without a base or the others' members";
+
 pub(crate) async fn report_progress(site: Site) {
+    // The candidate beside which the site has been seen to answer.
+    let mut has_answered_beside = None;
     loop {
         tokio::time::sleep(REPORT_EVERY).await;
         let status = site.engine.status();
@@ -19,11 +24,21 @@ pub(crate) async fn report_progress(site: Site) {
             let Some(plan) = plan.filter(|plan| plan.spec.name() == candidate) else {
                 continue;
             };
+            if site
+                .predict(|_| ())
+                .is_ok_and(|served| served.extent.without(0).is_ok())
+            {
+                has_answered_beside = Some(candidate);
+            }
+            let has_only_own_members = plan.spec.base.is_none() && !plan.learner.blending().shared;
+            let would_lose_its_model = status.records == 0
+                && has_only_own_members
+                && has_answered_beside == Some(candidate);
             let Ok(installed) = spawn_blocking(move || plan.learner.require_installed()).await
             else {
                 continue;
             };
-            let ready = status.candidate_ready && installed.is_ok();
+            let ready = status.candidate_ready && installed.is_ok() && !would_lose_its_model;
             let progress = Progress {
                 candidate,
                 ready,
@@ -31,7 +46,8 @@ pub(crate) async fn report_progress(site: Site) {
                     as u8,
                 trouble: status
                     .trouble
-                    .or(installed.err().map(|error| error.to_string())),
+                    .or(installed.err().map(|error| error.to_string()))
+                    .or(would_lose_its_model.then(|| NO_RECORDS.into())),
             };
             // A report that is lost is followed by another.
             _ = site.ask(Query::Changeover(Some(progress))).await;
