@@ -16,6 +16,8 @@ That left three cases. The notes of the audit's workers went with the disk, so n
 
 **Cost.** Each shard of a Python learner's audit takes two ledger writes and about a tenth of a second more. It waits while the site or the hubs are down, and the audit ends with exit code 3 after ten minutes of that. If `data/` is lost during an audit whose worker the site cannot reach, erasures wait until an admin writes that machine off.
 
-**What is left.** Nothing is listed if the site or the audit runs d5d8d780, or if the hospital has been removed, since it can then add nothing to the ledger.
+**A removed hospital** can add nothing to the ledger, and its site took that refusal for a listing. An audit that begins after the removal has no workers, but one that was under way went on with unlisted ones. Now the site marks no such run as listed, so the audit ends with exit code 3 after ten minutes, and can be begun again. We did not let the hubs take the runs, since promise 166 says that such a hospital can change nothing else. `test_an_audit_sends_no_further_worker_a_record_once_its_hospital_is_removed` was seen to fail first.
+
+**What is left.** Nothing is listed at a site of d5d8d780. An audit of that release stops at an upgraded site's first reply.
 
 **Tests.** `test_an_audits_worker_is_in_the_ledger_before_it_has_a_record` and `test_an_erasure_waits_for_a_frozen_audit_after_the_sites_whole_folder_is_restored` were seen to fail first, as was [the script](../tests/known_bugs/fixed/killed_audits_frozen_worker_is_forgotten_with_a_lost_disk.py). `test_an_audits_run_that_ends_while_the_site_is_down_holds_up_nobody` guards against the fix's excess. The unit tests in `readings.rs` were run only with the fixes.

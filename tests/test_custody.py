@@ -376,6 +376,27 @@ def test_an_audits_worker_is_in_the_ledger_before_it_has_a_record(
     eventually(is_complete)
 
 
+def test_an_audit_sends_no_further_worker_a_record_once_its_hospital_is_removed(
+    federation: Callable[..., Federation], tmp_path: Path, strings: Path
+) -> None:
+    show = Elsewhere(lambda _, *flags: federation(2, "--approvals", 1, *flags), tmp_path, strings)
+    with stopped_audit(show, strings, env=os.environ | {"RAYON_NUM_THREADS": "1"}) as audit:
+
+        def runs(mark: str) -> set[str]:
+            return {path.name for path in show.site.glob(f"data/reading-*/{mark}*_b_b_*")}
+
+        tamsin("remove", show.net.folder / "site-2", "site-1", "--yes")
+        show.go_to("b")
+        (strings / "hold").unlink()
+        audit.send_signal(signal.SIGCONT)
+        waiting = eventually(lambda: runs(""))
+        # A site marks a run within a tenth of a second.
+        with pytest.raises(subprocess.TimeoutExpired):
+            audit.wait(10)
+        assert runs("") == waiting and not runs("listed-")
+    tamsin("erase", show.net.folder / "site-2", PATIENTS[0], "--timeout", "2m")
+
+
 def test_an_audits_run_that_ends_while_the_site_is_down_holds_up_nobody(
     federation: Callable[..., Federation], tmp_path: Path, strings: Path
 ) -> None:

@@ -34,8 +34,11 @@ pub(crate) async fn keep_listed(site: Site, has_news: Arc<Notify>) {
     }
 }
 
-/// A removed hospital can add nothing to the ledger. It must still retrain, and relies on its notes.
+/// Returns whether the ledger has taken `news`. A removed hospital can add nothing to it.
 async fn tell(site: &Site, news: RunNews) -> bool {
-    let reply = site.call(ClientRequest::NoteRuns(news)).await;
-    matches!(reply, Ok(Reply::Done | Reply::Removed))
+    let reply = site.call(ClientRequest::NoteRuns(news.clone())).await;
+    if let Ok(Reply::Removed) = reply {
+        site.custody.do_without_ledger(news);
+    }
+    matches!(reply, Ok(Reply::Done))
 }

@@ -375,6 +375,17 @@ impl Custody {
         }
     }
 
+    /// The ledger will never take `news`, so the site relies on its notes. An audit's run is not
+    /// listed on that ground, and so is sent no record.
+    pub fn do_without_ledger(&self, mut news: RunNews) {
+        if let RunNews::Begun(names) = &mut news {
+            for run in self.runs().values().filter(|run| run.reading.is_some()) {
+                names.retain(|name| *name != run.whereabouts.name());
+            }
+        }
+        self.confirm(&news);
+    }
+
     /// The machines whose workers are away, in order of name.
     pub fn away(&self) -> Vec<Away> {
         let mut hosts: BTreeMap<String, Vec<_>> = BTreeMap::new();

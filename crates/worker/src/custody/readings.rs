@@ -158,7 +158,9 @@ impl Reading {
             return Some("an erasure has waited two days for it; audit fewer shards with --sample");
         }
         if self.is_listing_overdue.load(Ordering::SeqCst) {
-            return Some("its site has not been able to write to the ledger for ten minutes");
+            return Some(
+                "its site has not been able to write to the ledger for ten minutes, or has been removed",
+            );
         }
         let is_lost = fs::exists(&self.folder).is_ok_and(|exists| !exists);
         is_lost.then_some("the site's data folder has been emptied or replaced")
