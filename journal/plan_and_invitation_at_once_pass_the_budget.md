@@ -14,6 +14,6 @@
 
 **What else was weighed.** A site could have counted every open proposal. But where one approval is enough, a proposal is never open.
 
-**What is left.** A site or leader of d5d8d780 has no such condition. The first rule stays for that reason, and can go in the next release.
+**What is left.** A site or leader of d5d8d780 has no such condition. The first rule stays for that reason, and can go in the next release. A leader could only refuse every approval of such a site, which would stop decisions during an upgrade. `an_approval_of_the_previous_release_is_not_taken_after_another_decision` is an expected failure.
 
 **Tests.** `a_site_signs_only_one_of_a_plan_and_an_invitation_that_exclude_each_other` was run only with the fix. So was `an_approval_that_rests_on_the_decisions_so_far_is_not_taken_after_another`. [The script](../tests/known_bugs/fixed/plan_and_invitation_at_once_pass_the_budget.py) failed until the second fix.

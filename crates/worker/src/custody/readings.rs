@@ -397,6 +397,20 @@ mod tests {
         Readings::new(folder, folder, &folder.join("witness"))
     }
 
+    /// An expected failure. Such a site lists no run, so the audit does not wait for that.
+    #[test]
+    #[should_panic(expected = "BUG")]
+    fn a_run_waits_to_be_listed_at_a_site_of_the_previous_release() {
+        let (data, stop) = (tempfile::tempdir().unwrap(), Stop::default());
+        let folder = data.path();
+        fs::write(folder.join(ANCHOR), []).unwrap();
+        let reading = Reading::begin(folder, folder, &folder.join("witness"), false).unwrap();
+        let run = Whereabouts::from_name("1_command_host_machine_boot_space").unwrap();
+        stop.request();
+        let goes_on = reading.await_listing(&run, &stop).is_ok();
+        assert!(!goes_on, "BUG: an unlisted worker is sent records");
+    }
+
     #[test]
     fn neither_a_new_anchor_nor_a_second_reading_hides_one_whose_folder_was_lost() -> io::Result<()>
     {
