@@ -337,9 +337,9 @@ impl Lineages {
             && self.refusal_after_switch().is_none()
     }
 
-    /// Whether a new layout has yet to take over.
+    /// Whether a new layout, or the [fallback](Self::fallback), has yet to take over.
     pub fn has_waiting_layout(&self) -> bool {
-        self.leading().plan.layout != self.plans.serving.layout
+        self.wants_fallback || self.leading().plan.layout != self.plans.serving.layout
     }
 
     /// The candidate's learner, and what the site would contribute to it; see [`Lineage::sample`].
