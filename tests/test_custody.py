@@ -397,6 +397,16 @@ def test_an_audit_sends_no_further_worker_a_record_once_its_hospital_is_removed(
     tamsin("erase", show.net.folder / "site-2", PATIENTS[0], "--timeout", "2m")
 
 
+def test_the_audit_of_a_copy_does_not_wait_for_the_site_to_list_its_workers(
+    federation: Callable[..., Federation], tmp_path: Path
+) -> None:
+    show = Show(lambda *flags: federation(*flags, "--shards", 1), tmp_path).begin()
+    show.settled_version()
+    copy = shutil.copytree(show.net.folder, tmp_path / "copy", ignore=shutil.ignore_patterns("hub-1"))
+    command = [TAMSIN, "audit", copy / "site-1", "--worker", show.command()]
+    subprocess.run(command, check=True, timeout=PATIENCE_SECONDS)
+
+
 def test_an_audits_run_that_ends_while_the_site_is_down_holds_up_nobody(
     federation: Callable[..., Federation], tmp_path: Path, strings: Path
 ) -> None:

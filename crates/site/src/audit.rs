@@ -84,6 +84,7 @@ impl Site {
             learner,
             settled: is_at_rest(&before) && is_at_rest(&after),
             lists_runs: true,
+            readings: self.custody.names_of_readings(),
             has_waiting_layout: after.engine.has_waiting_layout,
         })
     }

@@ -52,6 +52,9 @@ pub struct Statement {
     /// can have a check skipped, and never make one pass.
     #[serde(default)]
     pub has_waiting_layout: bool,
+    /// The names of the readings that it finds in its `data/`. An audit of a copy is not among them.
+    #[serde(default)]
+    pub readings: Option<Vec<String>>,
 }
 
 /// The report of one site's audit.

@@ -231,6 +231,17 @@ impl Custody {
         Ok(reading)
     }
 
+    /// The names of the readings' folders in the site's `data/`, if that can be listed.
+    pub fn names_of_readings(&self) -> Option<Vec<String>> {
+        let name = |folder: PathBuf| Some(folder.file_name()?.to_str()?.to_owned());
+        self.readings
+            .folders()
+            .ok()?
+            .into_iter()
+            .map(name)
+            .collect()
+    }
+
     /// The reading that this process has under way.
     pub fn reading(&self) -> Option<Arc<Reading>> {
         self.own_reading().upgrade()

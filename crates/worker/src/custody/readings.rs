@@ -103,6 +103,11 @@ impl Reading {
         }
     }
 
+    /// Whether its site, which [finds](super::Custody::names_of_readings) only these readings, runs in another folder.
+    pub fn is_of_a_copy(&self, found_by_site: &[String]) -> bool {
+        !found_by_site.iter().any(|name| self.folder.ends_with(name)) && self.folder.exists()
+    }
+
     /// Whether a folder in `data/` has the name of a reading's.
     pub fn is_folder(name: &str) -> bool {
         name.starts_with(PREFIX)
@@ -286,7 +291,7 @@ impl Readings {
             .filter(|folder| folder.to_string_lossy().ends_with(SUFFIX) && !self.is_stuck(folder))
     }
 
-    fn folders(&self) -> io::Result<Vec<PathBuf>> {
+    pub(super) fn folders(&self) -> io::Result<Vec<PathBuf>> {
         let names = fs::read_dir(&self.data)?.map(|entry| Ok(entry?.file_name()));
         let mut names = names.collect::<io::Result<Vec<_>>>()?;
         names.retain(|name| name.to_str().is_some_and(Reading::is_folder));

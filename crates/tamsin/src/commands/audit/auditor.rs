@@ -149,6 +149,8 @@ impl Auditor<'_> {
         let settings = tamsin_site::engine_settings(self.config);
         let counting = self.begin_reading(statement.lists_runs)?;
         let rows_held = Inspection::read(&settings, plan.clone(), &[])?.rows;
+        let found_by_site = self.challenge(false).await?.readings;
+        let is_of_a_copy = found_by_site.is_some_and(|names| counting.is_of_a_copy(&names));
         drop(counting);
         let rows_of = |shard: &ShardId| match shard {
             ShardId::Member(_) => rows_held.div_ceil(layout.shards.into()),
@@ -167,7 +169,8 @@ impl Auditor<'_> {
             let shards = take_reading(&mut pending, rows_held, rows_of);
             let is_last_try = Instant::now() >= deadline;
             progress.inc_length(shards.iter().map(rows_of).sum());
-            let (mut reading, standing) = self.read(&plan, &shards, &progress).await?;
+            let (mut reading, standing) =
+                self.read(&plan, &shards, is_of_a_copy, &progress).await?;
             if standing != Standing::AtRest {
                 let mut replays = std::mem::take(&mut reading.replays);
                 replays
@@ -276,11 +279,12 @@ impl Auditor<'_> {
         &self,
         plan: &TrainingPlan,
         shards: &[ShardId],
+        is_of_a_copy: bool,
         progress: &ProgressBar,
     ) -> Result<(Reading, Standing)> {
         let before = self.challenge(true).await?;
         // It comes before all that is read, and so is dropped after it.
-        let under_way = self.begin_reading(before.lists_runs)?;
+        let under_way = self.begin_reading(before.lists_runs && !is_of_a_copy)?;
         let settings = tamsin_site::engine_settings(self.config);
         let inspection = Inspection::read(&settings, plan.clone(), shards);
         let survey = Survey::of(&settings).context("cannot list the site's folders");
