@@ -917,6 +917,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [An erasure stayed open if a learner's `restore` raised](erasure_stays_open_when_restore_or_the_control_raises.md)
 - [An audit failed an honest site that trained the fallback layout](audit_fails_an_honest_site_that_trains_the_fallback_layout.md)
 - [The audit of a copy waited ten minutes and blamed the ledger](audit_of_a_copy_waits_ten_minutes_and_blames_the_ledger.md)
+- [A shared candidate dropped the base without any member](shared_candidate_drops_the_base_without_any_member.md)
 - [A handled import inside a search kept erasures open](handled_import_inside_a_search_keeps_erasures_open.md)
 - [A passing `ImportError` was blamed on the records](passing_import_error_is_blamed_on_the_records.md)
 - [A dated chart with every trait aborted its site](dated_chart_of_an_erased_patient_aborts_the_site.md)

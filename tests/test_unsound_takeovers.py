@@ -209,3 +209,23 @@ def test_an_audit_does_not_blame_a_site_for_the_checkpoints_of_a_fallback_that_d
     command = [TAMSIN, "audit", net.folder / "site-1", "--worker", worker]
     audit = subprocess.run(command, capture_output=True, text=True, check=False)
     assert audit.returncode == 3 and "Passed in part" in audit.stdout, audit.stdout
+
+
+@pytest.mark.parametrize("private", [["site-1"], ["site-1", "site-2"]])
+def test_shared_members_without_a_base_are_ready_only_if_some_hospital_has_one(
+    federation: Callable[..., Federation], private: list[str]
+) -> None:
+    net = federation(2, "--approvals", 1)
+    for site in private:
+        settings = net.folder / site / "site.toml"
+        settings.write_text("contribute = false\n" + settings.read_text())
+    for site in net.start().sites:
+        net.load(site, PATIENTS)
+    net.settle()
+    tamsin("model", "propose", net.folder / "site-1", "--learner", "mlp", "--no-base", "--shards", 1)
+
+    def waiting_for() -> object:
+        return net.persist("site-1", "/v1/model")["waiting_for"]
+
+    eventually(lambda: not waiting_for() or "no hospital has a member" in str(waiting_for()))
+    assert bool(waiting_for()) == (len(private) == 2)

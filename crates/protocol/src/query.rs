@@ -27,6 +27,12 @@ pub struct Progress {
     pub trouble: Option<String>,
 }
 
+impl Progress {
+    /// The trouble of a site that is ready only if another hospital has members for it to answer with.
+    pub const NO_MEMBER: &str =
+        "the new model is not ready, because it has no base, and no hospital has a member to share";
+}
+
 /// A question. Like every call, it is answered only after a ledger write that followed it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Query {

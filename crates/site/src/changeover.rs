@@ -34,6 +34,12 @@ pub(crate) async fn report_progress(site: Site) {
             let would_lose_its_model = status.records == 0
                 && has_only_own_members
                 && has_answered_beside == Some(candidate);
+            let shares_none =
+                status.records == 0 || status.candidate_lacks_members || !site.config.contribute;
+            let needs_others = shares_none
+                && plan.spec.base.is_none()
+                && !has_only_own_members
+                && has_answered_beside == Some(candidate);
             let Ok(installed) = spawn_blocking(move || plan.learner.require_installed()).await
             else {
                 continue;
@@ -47,7 +53,9 @@ pub(crate) async fn report_progress(site: Site) {
                 trouble: status
                     .trouble
                     .or(installed.err().map(|error| error.to_string()))
-                    .or(would_lose_its_model.then(|| NO_RECORDS.into())),
+                    .or(would_lose_its_model.then(|| NO_RECORDS.into()))
+                    .filter(|_| !ready)
+                    .or((ready && needs_others).then(|| Progress::NO_MEMBER.into())),
             };
             // A report that is lost is followed by another.
             _ = site.ask(Query::Changeover(Some(progress))).await;

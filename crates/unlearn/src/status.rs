@@ -31,6 +31,8 @@ pub struct Status {
     pub learner: Option<Digest>,
     /// There is a candidate, and each of its shards has been trained to the end.
     pub candidate_ready: bool,
+    /// Whether all its shards that have records lack a sound member.
+    pub candidate_lacks_members: bool,
     /// How many of the records that candidate has learned from so far.
     #[serde(default)]
     pub candidate_rows: u64,

@@ -192,10 +192,20 @@ fn holdup(stragglers: &[Straggler]) -> Option<String> {
 }
 
 async fn current(app: &App) -> Result<Model> {
-    let sites = match app.site.ask(Query::Changeover(None)).await? {
+    let mut sites = match app.site.ask(Query::Changeover(None)).await? {
         Answer::Changeover(sites) => sites,
         other => return Err(other.into()),
     };
+    let has_no_member =
+        |progress: &Progress| progress.trouble.as_deref() == Some(Progress::NO_MEMBER);
+    if sites
+        .iter()
+        .all(|(_, progress)| progress.as_ref().is_some_and(has_no_member))
+    {
+        for progress in sites.iter_mut().flat_map(|(_, progress)| progress) {
+            progress.ready = false;
+        }
+    }
     // After the answer, so that they are no older than it. A hub is not asked for them.
     let plans = app.site.plans().await?;
     let named = |plan: tamsin_protocol::TrainingPlan| NamedPlan {

@@ -331,6 +331,7 @@ impl Scheduler {
             too_small_to_hide: lineages.contributing().iter().any(|it| it.shares_too_few()),
             candidate_rows: lineages.candidate_rows(),
             candidate_ready: lineages.is_candidate_ready(),
+            candidate_lacks_members: lineages.candidate_lacks_members(),
             trouble: self
                 .purger
                 .trouble()

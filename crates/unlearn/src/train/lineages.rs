@@ -322,6 +322,11 @@ impl Lineages {
         })
     }
 
+    pub fn candidate_lacks_members(&self) -> bool {
+        let soundness = self.after_switch().map(Lineage::soundness);
+        soundness.is_some_and(|soundness| soundness.flaws.len() >= soundness.with_records.max(1))
+    }
+
     pub fn is_candidate_ready(&self) -> bool {
         let is_whole = |lineage: Option<&Lineage>| {
             // After a switch, erasures would wait for a learner that is failing.
