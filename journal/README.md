@@ -918,6 +918,8 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [An audit failed an honest site that trained the fallback layout](audit_fails_an_honest_site_that_trains_the_fallback_layout.md)
 - [The audit of a copy waited ten minutes and blamed the ledger](audit_of_a_copy_waits_ten_minutes_and_blames_the_ledger.md)
 - [A shared candidate dropped the base without any member](shared_candidate_drops_the_base_without_any_member.md)
+- [A passing import error in a search was blamed on the records](passing_import_error_in_a_search_is_blamed_on_the_records.md)
+- [A passing shortage in `restore` was blamed on the records](passing_shortage_in_restore_is_blamed_on_the_records.md)
 - [A handled import inside a search kept erasures open](handled_import_inside_a_search_keeps_erasures_open.md)
 - [A passing `ImportError` was blamed on the records](passing_import_error_is_blamed_on_the_records.md)
 - [A dated chart with every trait aborted its site](dated_chart_of_an_erased_patient_aborts_the_site.md)

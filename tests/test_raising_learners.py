@@ -244,6 +244,9 @@ def test_a_failed_import_is_a_fault_of_the_machine_if_its_handler_gives_up(gives
                 raise ValueError("large shards need that library") from None
             max([])
     assert is_fault_of_machine(raised.value) == gives_up
+    raised.value.__suppress_context__ = False
+    quoted = ValueError("All fits failed.\n" + "".join(traceback.format_exception(raised.value)))
+    assert is_fault_of_machine(quoted) == gives_up
 
 
 def test_a_handled_import_that_a_search_quotes_is_no_fault_of_the_machine() -> None:

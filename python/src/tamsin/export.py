@@ -38,6 +38,8 @@ _LOST_HELPER_WORDS = re.compile(
 )
 # A search quotes whole tracebacks, whose paths and lines of source may have any word.
 _QUOTED_FRAME = re.compile(r'^  File ".*(\n    .*)*', re.MULTILINE)
+_QUOTED_FRAMES = re.compile(r'^  File ".*(\n  .*)*', re.MULTILINE)
+_QUOTED_PLACE = re.compile(r'^  File "(.*)", line \d+, in (.*)(?:\n    (\w*))?', re.MULTILINE)
 _QUOTED_HANDLED_IMPORT = re.compile(r"^(Import|ModuleNotFound)Error\b.*\n\nDuring handling", re.MULTILINE)
 _inexactness_collectors: list[list[str]] = []
 
@@ -121,7 +123,22 @@ def _is_from_fallback(error: BaseException) -> bool:
 
 
 def _own_words(error: BaseException) -> str:
-    return _QUOTED_FRAME.sub("", _QUOTED_HANDLED_IMPORT.sub("", str(error)))
+    def unless_fallback(handled: re.Match[str]) -> str:
+        return handled[0] if _quoted_handler_gives_up(handled) else ""
+
+    return _QUOTED_FRAME.sub("", _QUOTED_HANDLED_IMPORT.sub(unless_fallback, str(error)))
+
+
+def _quoted_handler_gives_up(handled: re.Match[str]) -> bool:
+    """Whether the next quoted error comes from a `raise` in the function that caught this failed import."""
+    failed_import = handled.string[: handled.start()].rpartition("Traceback")[2]
+    following = _QUOTED_FRAMES.search(handled.string, handled.end())
+    handlers = _QUOTED_PLACE.findall(failed_import)
+    places = _QUOTED_PLACE.findall(following[0]) if following else []
+    if not handlers or not places:
+        return False
+    file, function, first_word = places[-1]
+    return (file, function) == handlers[0][:2] and first_word == "raise"
 
 
 def is_typical_of_records(error: Exception) -> bool:

@@ -82,23 +82,22 @@ class Shard:
             inputs.reshape(-1, len(self.inputs)), labels, stays, self.start, number, count, self.directions
         )
 
-    def made_up(self, number: int, count: int, *, is_full: bool) -> Slice:
+    def made_up(self, number: int, count: int, *, full_slices: int) -> Slice:
         """Random rows of both classes, which begin with those of the earlier slices.
 
-        If it `is_full`, it has a stay as long as each of the shard's, and so needs as much memory.
+        Each of the last `full_slices` has a stay as long as each of the shard's, and so needs as much memory.
         """
         import numpy
 
-        earlier_stays = SPARE_STAYS + (number - 1) * STAYS_A_SLICE if number else 0
-        if is_full:
-            hours = numpy.bincount(self.columns[2].view(), minlength=self.stays + SPARE_STAYS)
-            hours = numpy.pad(hours, (earlier_stays, 0))
-        else:
-            hours = numpy.zeros(SPARE_STAYS + number * STAYS_A_SLICE, numpy.intp)
-        stays = numpy.arange(len(hours), dtype=numpy.uint32).repeat(hours.clip(min=MADE_UP_HOURS_MIN))
+        full = numpy.bincount(self.columns[2].view(), minlength=self.stays + SPARE_STAYS)
+        small = range(number + 1 - full_slices)
+        slices = [numpy.zeros(STAYS_A_SLICE if each else SPARE_STAYS, numpy.intp) for each in small]
+        slices += [full] * full_slices
+        hours = numpy.concatenate(slices).clip(min=MADE_UP_HOURS_MIN)
+        stays = numpy.arange(len(hours), dtype=numpy.uint32).repeat(hours)
         rows = numpy.arange(len(stays))
         labels = ((stays % 4 == 0) & (rows % 16 >= 8)).astype(numpy.float32)
         inputs = numpy.random.default_rng(0).random((len(rows), len(self.inputs)), numpy.float32)
         inputs += labels[:, None] / 16 - 0.5
         inputs[:, self.hidden] = 0
-        return Slice(inputs, labels, stays, earlier_stays * MADE_UP_HOURS_MIN, number, count, self.directions)
+        return Slice(inputs, labels, stays, int(hours[: -len(slices[-1])].sum()), number, count, self.directions)

@@ -237,7 +237,9 @@ class Trainer:
                     learner = self.kind(self.shard.inputs, request["start_seed"])
                     if state is not None:
                         learner.restore(state)
-                    data = self.shard.made_up(number, request["slices"], is_full=number == request["slice"])
+                    # The state that is restored last must be of as many rows as the real one.
+                    full_slices = max(0, number + 1 - max(0, request["slice"] - 1))
+                    data = self.shard.made_up(number, request["slices"], full_slices=full_slices)
                     take_step(learner, data, request["seed"])
                     state = learner.save()
                 export(learner, self.shard.probe)
