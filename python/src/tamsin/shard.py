@@ -100,4 +100,6 @@ class Shard:
         inputs = numpy.random.default_rng(0).random((len(rows), len(self.inputs)), numpy.float32)
         inputs += labels[:, None] / 16 - 0.5
         inputs[:, self.hidden] = 0
-        return Slice(inputs, labels, stays, int(hours[: -len(slices[-1])].sum()), number, count, self.directions)
+        return Slice(
+            inputs, labels, stays, int(hours[: -len(slices[-1])].sum()), number, count, self.directions
+        )

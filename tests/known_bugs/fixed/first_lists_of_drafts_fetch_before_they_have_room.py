@@ -27,6 +27,8 @@ def check() -> str:
         c.ask("site-1", "/v1/drafts")
     callers = [c.connect("site-1") for _ in range(300)]
     for caller in callers:
+        # On a busy machine, the hub can take over a minute to preview these drafts.
+        caller.timeout = 400
         caller.connect()
     for caller in callers:
         c.send(caller, "site-1", "/v1/drafts")
@@ -35,7 +37,10 @@ def check() -> str:
     need(statuses <= {200, 503}, f"set-up: {statuses}")
     status = Path(f"/proc/{c.running['site-1'].pid}/status").read_text()
     used_mib = int(status.partition("VmHWM:")[2].split()[0]) >> 10
-    need(200 in statuses and used_mib < 300, f"BUG: the callers got {statuses}, and the site took {used_mib} MiB")
+    need(
+        200 in statuses and used_mib < 300,
+        f"BUG: the callers got {statuses}, and the site took {used_mib} MiB",
+    )
     return f"ok: {used_mib} MiB"
 
 

@@ -32,7 +32,11 @@ def check() -> str:
     file.write_text(text.replace("np.frombuffer(state, np.float32).copy()", RESTORE))
     c = Cluster(1, 1, "--worker", worker(file), "--shards", 1, "--slices", 2, "--no-base")
     hours = [(n, h) for n in range(5000) for h in range(1, 21)]
-    put(c, "site-1", "".join(f"p{n},e1,{h},{80 + h + n % 9},{int(n % 14 == 0 and h > 12)}\n" for n, h in hours))
+    put(
+        c,
+        "site-1",
+        "".join(f"p{n},e1,{h},{80 + h + n % 9},{int(n % 14 == 0 and h > 12)}\n" for n, h in hours),
+    )
     c.settle()
     places = c.placements("site-1", [f"p{n}" for n in range(50)])
     patient = next(patient for patient, place in places.items() if place[0]["slice"] == 1)
@@ -48,7 +52,9 @@ def check() -> str:
     resize("1g")
     need(state_after(c, "site-1", erasure, 180) == "complete", "set-up: the erasure is open")
     code, said = cli("audit", c.dir / "site-1", "--worker", worker(file))
-    need(code == 0 and c.call("site-1", "/v1/predict", STAY).status == 200, f"BUG: the member is lost: {said}")
+    need(
+        code == 0 and c.call("site-1", "/v1/predict", STAY).status == 200, f"BUG: the member is lost: {said}"
+    )
     return "ok"
 
 

@@ -146,7 +146,7 @@ async fn a_site_without_a_mirror_takes_its_trail_back_from_the_ledger() -> Resul
 }
 
 /// A site that has just begun to deposit a trail of a little more than a day's quota.
-async fn with_a_trail_over_quota() -> Result<Cluster> {
+async fn with_a_trail_over_quota(patients: usize) -> Result<Cluster> {
     const MIRROR: &str = "mirror = \"data/mirror\"\n";
     let cluster = Cluster::init(TAMSIN, Spec::new(1))?;
     cluster.edit("hub-1", "hub.toml", |rest| {
@@ -154,7 +154,7 @@ async fn with_a_trail_over_quota() -> Result<Cluster> {
     })?;
     cluster.edit("site-1", "site.toml", |rest| format!("{MIRROR}{rest}"))?;
     cluster.start_all().await?;
-    let list = (0..35_000).map(|number| PatientId::new(format!("L-{number}")).unwrap());
+    let list = (0..patients).map(|number| PatientId::new(format!("L-{number}")).unwrap());
     let list = Vec::from_iter(list);
     for _ in 0..2 {
         retry(PATIENCE, || cluster.site(1).preview(&list)).await?;
@@ -179,7 +179,7 @@ async fn witnessed(site: &Client) -> Result<()> {
 
 #[tokio::test]
 async fn deposits_take_no_quota_from_loads() -> Result<()> {
-    let cluster = with_a_trail_over_quota().await?;
+    let cluster = with_a_trail_over_quota(35_000).await?;
     let rows = String::from_iter((0..2_500).map(|number| format!("P-{number},1,1,80,0\n")));
     let table = format!("patient_id,encounter_id,hour,HR,SepsisLabel\n{rows}");
     let load = || cluster.site(1).load(Format::Csv, table.clone());
@@ -189,7 +189,7 @@ async fn deposits_take_no_quota_from_loads() -> Result<()> {
 
 #[tokio::test]
 async fn events_that_could_not_be_deposited_are_missed() -> Result<()> {
-    let cluster = with_a_trail_over_quota().await?;
+    let cluster = with_a_trail_over_quota(35_000).await?;
     cluster.kill("site-1");
     cluster.wipe("site-1")?;
     crash(&cluster).await?;
@@ -200,10 +200,17 @@ async fn events_that_could_not_be_deposited_are_missed() -> Result<()> {
 
 #[tokio::test]
 async fn a_deposit_that_ran_out_of_quota_goes_on_where_it_stopped() -> Result<()> {
-    let cluster = with_a_trail_over_quota().await?;
+    // Beginning again would not fit even with the eighth of a quota that a new leader may forget.
+    let cluster = with_a_trail_over_quota(40_000).await?;
     let (site, [patient]) = (cluster.site(1), ids(["MRN-4711"]));
-    // A new leader counts from nothing, as if a day had passed.
+    // That gives it one more mebibyte, as if a day had passed.
     cluster.kill("hub-1");
+    let path = cluster.dir().join("hub-1/hub.toml");
+    let settings = std::fs::read_to_string(&path)?;
+    std::fs::write(
+        path,
+        settings.replace("site_quota_mib = 1\n", "site_quota_mib = 2\n"),
+    )?;
     cluster.start("hub-1")?;
     let id = ask(site, "DSR-4242", &patient).await?;
     retry(PATIENCE, || site.preview(std::slice::from_ref(&patient))).await?;
