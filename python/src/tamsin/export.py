@@ -138,7 +138,7 @@ def _quoted_handler_gives_up(handled: re.Match[str]) -> bool:
     if not handlers or not places:
         return False
     file, function, first_word = places[-1]
-    return (file, function) == handlers[0][:2] and first_word == "raise"
+    return bool((file, function) == handlers[0][:2] and first_word == "raise")
 
 
 def is_typical_of_records(error: Exception) -> bool:
