@@ -6,6 +6,4 @@
 
 **Cause.** The site told an audit of a waiting layout only if that was the one in its settings.
 
-**Fix.** The fallback counts too. Such a site's audits pass only in part, until it gives up its own layout.
-
-**Test.** `test_an_audit_does_not_blame_a_site_for_the_checkpoints_of_a_fallback_that_does_not_help` was seen to fail first.
+**Fix.** Commit 6add7716 told the audit of the fallback too, with a test that was seen to fail first. Both have since gone with [the fallback itself](held_back_layout_takes_over_after_a_lost_disk.md).

@@ -6,12 +6,8 @@
 
 **Cause.** Only `data/` said which layout had served.
 
-**Fix.** While a site's own layout leaves it too few sound members to answer, it also trains the federation's. That takes over if the site can answer with it. The own layout then waits as before, and takes over once it has its members.
+**What we tried.** In 7fe9c512, a site whose own layout left it too few sound members also trained the federation's, which took over if the site could answer with it. That also left a layout whose members were only trimmed, [failed honest audits](audit_fails_an_honest_site_that_trains_the_fallback_layout.md), and [broke exactness](fallback_layout_keeps_the_mark_of_an_erased_patient.md). The last is worse than this bug, so we undid the fallback.
 
 **What else was weighed.** The site could have set its layout aside until its next start. But the first part of a resend would then have decided the layout for good.
 
-**It went too far at first.** The site also left a layout whose members were only trimmed for the budget, and `members_that_their_hospital_trims_do_not_count_as_serving` failed. Such a layout now stays, as before, and that test is unchanged.
-
-**Cost.** Such a site trains two layouts, and refuses until the second is ready. A site that can answer from its base keeps its own layout, and so lacks the members that it had before the loss.
-
-**Test.** `test_a_layout_that_was_held_back_gives_way_again_after_a_lost_disk_until_it_has_members` was seen to fail first.
+**Test.** [The script](../tests/known_bugs/model/held_back_layout_takes_over_after_a_lost_disk.py) is an expected failure.

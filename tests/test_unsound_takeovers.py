@@ -180,37 +180,6 @@ def test_an_audit_does_not_blame_a_site_for_the_checkpoints_of_a_layout_that_is_
     assert audit.returncode == 3 and "Passed in part" in audit.stdout, audit.stdout
 
 
-def test_a_layout_that_was_held_back_gives_way_again_after_a_lost_disk_until_it_has_members(
-    federation: Callable[..., Federation], tmp_path: Path
-) -> None:
-    net = with_layout_held_back(federation, plain_worker(tmp_path), "--no-base")
-
-    def version() -> object:
-        return net.persist("site-1", "/v1/predict", json={"hours": [{"hour": 1, "HR": 80}]})["model_version"]
-
-    before = version()
-    net.lose_disk("site-1")
-    load_twelve_septic_hours(net.start("site-1"))
-    eventually(lambda: version() == before)
-    until_held_back(net, "septic hour")
-    net.load("site-1", [f"Q-{number}" for number in range(400)])
-    eventually(lambda: len(net.persist("site-1", "/v1/shards")["shards"]) == 4)
-
-
-def test_an_audit_does_not_blame_a_site_for_the_checkpoints_of_a_fallback_that_does_not_help(
-    federation: Callable[..., Federation], tmp_path: Path
-) -> None:
-    net = federation(1, "--worker", worker := plain_worker(tmp_path), "--no-base", "--shards", 1)
-    set_layout(net, shards=2, slices=1)
-    table = "patient_id,encounter_id,hour,HR,SepsisLabel\n"
-    table += "".join(f"p{number},1,1,{70 + number % 30},{int(number < 5)}\n" for number in range(300))
-    net.start().persist("site-1", "/v1/records", data=table, headers={"Content-Type": "text/csv"})
-    eventually(lambda: net.persist("site-1", "/v1/status")["settled"])
-    command = [TAMSIN, "audit", net.folder / "site-1", "--worker", worker]
-    audit = subprocess.run(command, capture_output=True, text=True, check=False)
-    assert audit.returncode == 3 and "Passed in part" in audit.stdout, audit.stdout
-
-
 @pytest.mark.parametrize("private", [["site-1"], ["site-1", "site-2"]])
 def test_shared_members_without_a_base_are_ready_only_if_some_hospital_has_one(
     federation: Callable[..., Federation], private: list[str]

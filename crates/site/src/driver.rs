@@ -452,16 +452,13 @@ impl Driver {
         }
         if let Some(mut serving) = self.prepare(serving) {
             let mut candidate = candidate.and_then(|candidate| self.prepare(candidate));
-            let planned_layout = Some(serving.layout);
             let trouble = self.use_own_layout(&mut serving).err();
             let of_candidate = candidate
                 .as_mut()
                 .and_then(|plan| self.use_own_layout(plan).err());
             let trouble = trouble.or(of_candidate.map(|why| format!("for the candidate, {why}")));
             self.layout_trouble.store(trouble.map(Arc::new));
-            self.disk
-                .engine
-                .follow_with_fallback(serving, candidate, planned_layout);
+            self.disk.engine.follow(serving, candidate);
         }
         self.forget_learners();
     }

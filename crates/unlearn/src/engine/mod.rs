@@ -106,21 +106,7 @@ impl Engine {
     /// A new layout of the same model spec is trained beside the old one, which contributes until
     /// the new one is whole; so too if the old one is only found on disk.
     pub fn follow(&self, serving: TrainingPlan, candidate: Option<TrainingPlan>) {
-        self.follow_with_fallback(serving, candidate, None);
-    }
-
-    /// The same, but `planned_layout` takes over if that of `serving` leaves the site too few members to answer.
-    pub fn follow_with_fallback(
-        &self,
-        serving: TrainingPlan,
-        candidate: Option<TrainingPlan>,
-        planned_layout: Option<tamsin_protocol::Layout>,
-    ) {
-        self.inbox.follow(TrainingPlans {
-            serving,
-            candidate,
-            planned_layout,
-        });
+        self.inbox.follow(TrainingPlans { serving, candidate });
     }
 
     /// Begins to erase these patients, and returns at once. From now on, loads suppress them.

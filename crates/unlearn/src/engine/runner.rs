@@ -42,7 +42,7 @@ pub(crate) fn run(scheduler: Scheduler, inbox: &Inbox, report: &dyn Fn(Report)) 
                 .for_each(|finished| scheduler.finish(finished));
             plans
                 .into_iter()
-                .for_each(|plans| scheduler.follow_plans(plans));
+                .for_each(|plans| scheduler.follow(plans.serving, plans.candidate));
             if let Some(patients) = reprieved {
                 scheduler.reprieve(patients);
             }

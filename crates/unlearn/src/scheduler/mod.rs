@@ -166,15 +166,7 @@ impl Scheduler {
 
     /// See [`Engine::follow`](crate::Engine::follow).
     pub fn follow(&mut self, serving: TrainingPlan, candidate: Option<TrainingPlan>) {
-        self.follow_plans(TrainingPlans {
-            serving,
-            candidate,
-            planned_layout: None,
-        });
-    }
-
-    pub(crate) fn follow_plans(&mut self, plans: TrainingPlans) {
-        self.plans = Some(plans);
+        self.plans = Some(TrainingPlans { serving, candidate });
     }
 
     /// See [`Engine::erase`](crate::Engine::erase).

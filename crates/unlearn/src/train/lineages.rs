@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tamsin_learn::Learner;
-use tamsin_protocol::{Contribution, Keep, Layout};
+use tamsin_protocol::{Contribution, Keep};
 
 use super::lineage::{Admit, Lineage, LineageId};
 use super::trainer::Outlook;
@@ -30,8 +30,6 @@ const EVERY_PLAN: &str = "every training plan has a lineage, and so has its base
 pub(crate) struct TrainingPlans {
     pub serving: TrainingPlan,
     pub candidate: Option<TrainingPlan>,
-    /// The federation's layout, if `serving` may have the site's own instead.
-    pub planned_layout: Option<Layout>,
 }
 
 impl TrainingPlans {
@@ -55,8 +53,6 @@ pub(crate) struct Lineages {
     pub active: Vec<Lineage>,
     /// No longer wanted, and told to stop. Until their jobs have, those may yet write files.
     leaving: Vec<Lineage>,
-    /// Whether `wanted` has the [fallback](Self::fallback) too.
-    wants_fallback: bool,
     next_id: LineageId,
     /// Why the last contribution left out each member that it did.
     trimmed: Vec<String>,
@@ -81,7 +77,6 @@ impl Lineages {
             plans,
             active: Vec::new(),
             leaving: Vec::new(),
-            wants_fallback: false,
             next_id: 0,
             trimmed: Vec::new(),
         };
@@ -125,12 +120,6 @@ impl Lineages {
 
     /// Puts the lineages that should contribute first, and dismisses those that are not wanted.
     pub fn arrange(&mut self) {
-        let fallback = self.fallback();
-        if std::mem::replace(&mut self.wants_fallback, fallback.is_some()) || fallback.is_some() {
-            self.wanted = self.plans.lineages(self.keep);
-            self.wanted
-                .extend(fallback.clone().map(|plan| (plan, self.keep)));
-        }
         // Those that wait are judged by the budget under which they would serve.
         for lineage in &mut self.active[1..] {
             let mut wanted = self.wanted.iter();
@@ -140,12 +129,10 @@ impl Lineages {
         }
         let serving = &self.plans.serving;
         let target = self.position(serving, self.keep).expect(EVERY_PLAN);
-        let is_target_due = target > 0
+        if target > 0
             && (self.active[target].can_replace(self.leading())
-                || !self.active[0].plan.is_same_model(serving));
-        let fallback = fallback.and_then(|plan| self.position(&plan, self.keep));
-        let fallback = fallback.filter(|&position| self.would_end_refusal(&self.active[position]));
-        if let Some(target) = is_target_due.then_some(target).or(fallback) {
+                || !self.active[0].plan.is_same_model(serving))
+        {
             let before: Vec<LineageId> = self.contributing().iter().map(|it| it.id).collect();
             self.lead_with(target);
             // Erasures may be waiting for their retraining. If one is of a candidate now, it begins
@@ -165,29 +152,6 @@ impl Lineages {
             leading.contribute_afresh();
         }
         self.add_missing(&mut Recovered::default());
-    }
-
-    /// The model in service under the federation's layout, if the site's own leads and leaves it too few
-    /// members to answer. A layout that was held back leads after the disk is lost, for one.
-    /// One that has outgrown the budget is trimmed instead, and the status names the remedy.
-    fn fallback(&self) -> Option<TrainingPlan> {
-        let (serving, leading) = (&self.plans.serving, self.leading());
-        let layout = self.plans.planned_layout?;
-        let is_needed = layout != serving.layout
-            && leading.is_of(serving, self.keep)
-            && leading.refusal_under(serving).is_some()
-            && !leading.soundness().exceeds_budget;
-        is_needed.then(|| TrainingPlan {
-            layout,
-            ..serving.clone()
-        })
-    }
-
-    /// Whether the site could answer with `fallback`, which would then hold the site's own layout back.
-    fn would_end_refusal(&self, fallback: &Lineage) -> bool {
-        fallback.can_replace(self.leading())
-            && fallback.refusal_under(&self.plans.serving).is_none()
-            && self.leading().failure_beside(fallback).is_some()
     }
 
     fn lead_with(&mut self, position: usize) {
@@ -342,9 +306,9 @@ impl Lineages {
             && self.refusal_after_switch().is_none()
     }
 
-    /// Whether a new layout, or the [fallback](Self::fallback), has yet to take over.
+    /// Whether a new layout has yet to take over.
     pub fn has_waiting_layout(&self) -> bool {
-        self.wants_fallback || self.leading().plan.layout != self.plans.serving.layout
+        self.leading().plan.layout != self.plans.serving.layout
     }
 
     /// The candidate's learner, and what the site would contribute to it; see [`Lineage::sample`].

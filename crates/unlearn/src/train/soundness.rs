@@ -68,10 +68,7 @@ impl Verdicts {
             let spend = |cost| budget.spend(cost).map_err(Flaw::broken);
             match verdict.cost.clone().and_then(spend) {
                 Ok(left) => budget = left,
-                Err(flaw) => {
-                    soundness.exceeds_budget |= verdict.cost.is_ok();
-                    soundness.flaws.insert(shard, flaw);
-                }
+                Err(flaw) => drop(soundness.flaws.insert(shard, flaw)),
             }
             verdicts.insert(shard, verdict);
         }
@@ -84,8 +81,6 @@ impl Verdicts {
 pub(super) struct Soundness {
     /// By shard, why a site would leave its member out.
     pub flaws: BTreeMap<u32, Flaw>,
-    /// Whether some member is sound, and only finds no room.
-    pub exceeds_budget: bool,
     /// Whether some shard lost its member before that was examined.
     pub has_unexamined: bool,
     /// How many shards have records.
