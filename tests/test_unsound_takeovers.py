@@ -1,5 +1,6 @@
 """No layout or candidate takes over with members that its site would leave out."""
 
+import random
 import subprocess
 import sys
 from collections.abc import Callable
@@ -198,3 +199,24 @@ def test_shared_members_without_a_base_are_ready_only_if_some_hospital_has_one(
 
     eventually(lambda: not waiting_for() or "no hospital has a member" in str(waiting_for()))
     assert bool(waiting_for()) == (len(private) == 2)
+
+
+def test_a_candidate_that_trains_nothing_is_not_ready_if_its_budget_leaves_a_member_out(
+    federation: Callable[..., Federation], tmp_path: Path
+) -> None:
+    forest = PLAIN.replace("linear_model import LogisticRegression", "ensemble import RandomForestClassifier")
+    worker = plain_worker(tmp_path)
+    model = "RandomForestClassifier(30, min_samples_leaf=3, max_depth=14)"
+    (tmp_path / "plain.py").write_text(forest.replace("LogisticRegression(C=0.001)", model))
+    net, draw = federation(1, "--worker", worker).start(), random.Random(1)
+    table = "patient_id,encounter_id,hour,HR,SepsisLabel\n"
+    table += "".join(f"p{n},1,1,{draw.gauss(80, 15):.3f},{int(draw.random() < 0.06)}\n" for n in range(8000))
+    net.persist("site-1", "/v1/records", data=table, headers={"Content-Type": "text/csv"})
+    net.settle()
+    tamsin("model", "propose", net.folder / "site-1", "--weight", 0.3, "--memory-bytes", 200_000)
+
+    def waiting_for() -> object:
+        return net.persist("site-1", "/v1/model")["waiting_for"]
+
+    eventually(lambda: not waiting_for() or "would have no member" in str(waiting_for()))
+    assert waiting_for()

@@ -528,9 +528,25 @@ impl Lineage {
         })
     }
 
+    /// Why a member that is served now would be left out under `budget`, if any would.
+    pub fn loss_under(&self, budget: tamsin_protocol::Budget) -> Option<String> {
+        let (now, mut then) = (self.soundness().flaws, self.soundness_under(budget).flaws);
+        let has_more = then.len() > now.len();
+        then.retain(|shard, _| has_more && !now.contains_key(shard));
+        let (shard, flaw) = then.pop_first()?;
+        Some(format!(
+            "the new model is not ready, because shard {shard} would have no member: {}",
+            flaw.reason
+        ))
+    }
+
     pub(super) fn soundness(&self) -> Soundness {
+        self.soundness_under(self.plan.budget)
+    }
+
+    fn soundness_under(&self, budget: tamsin_protocol::Budget) -> Soundness {
         let members = self.shards().map(|shard| self.member(shard));
-        let judge = |examiner| self.verdicts.soundness(members, examiner, self.plan.budget);
+        let judge = |examiner| self.verdicts.soundness(members, examiner, budget);
         self.plan.learner.examiner().map(judge).unwrap_or_default()
     }
 

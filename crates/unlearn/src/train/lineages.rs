@@ -256,9 +256,12 @@ impl Lineages {
             .or(trimmed)
     }
 
-    /// Why a switch to the candidate would make this site begin to refuse predictions, if it would.
+    /// Why a switch to the candidate would cost this site a member or make it refuse predictions, if it would.
     fn refusal_after_switch(&self) -> Option<String> {
         let candidate = self.candidate()?;
+        if let Some(loss) = self.after_switch()?.loss_under(candidate.budget) {
+            return Some(loss);
+        }
         let refusal = self.after_switch()?.refusal_under(candidate)?;
         let answers_now = self.leading().refusal_under(&self.plans.serving).is_none();
         answers_now.then_some(refusal)
