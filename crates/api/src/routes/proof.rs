@@ -119,9 +119,9 @@ async fn fetch_in_room(app: &App, pass: &Pass, ids: &[Pseudonym]) -> Result<Vec<
         let fetch = |id: Pseudonym| async move {
             let _turn = AWAITED_EVIDENCE.acquire().await;
             let evidence = fetch_evidence(app, id).await?;
-            let earlier_bytes =
-                fetched_bytes.fetch_add(encoded_bytes(&evidence), Ordering::Relaxed);
-            let fits = earlier_bytes < 2 * room_bytes || room_bytes >= BODY_BYTES_MAX;
+            let bytes = encoded_bytes(&evidence);
+            let earlier_bytes = fetched_bytes.fetch_add(bytes, Ordering::Relaxed);
+            let fits = earlier_bytes + bytes < 2 * room_bytes || room_bytes >= BODY_BYTES_MAX;
             Ok::<_, Refusal>(fits.then_some(evidence))
         };
         let fetched = try_join_all(Vec::from_iter(ids.iter().copied().map(fetch))).await?;
@@ -234,7 +234,7 @@ async fn issue(
     write: impl FnOnce(&Signed<Certificate>, &Explanation) -> String + Send + 'static,
 ) -> Result<String> {
     expect_evidence(pass, 1).await?;
-    let evidence = fetch_evidence(&app, id).await?;
+    let evidence = fetch_in_room(&app, pass, &[id]).await?.remove(0);
     make_room_for(pass, std::slice::from_ref(&evidence)).await?;
     let site = app.site.clone();
     let work = move || {
