@@ -923,6 +923,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [The fallback layout kept the mark of an erased patient](fallback_layout_keeps_the_mark_of_an_erased_patient.md)
 - [A candidate with a lower budget was ready although no member fitted](candidate_with_a_lower_budget_is_ready_though_no_member_fits.md)
 - [The first calls for single certificates killed a site](first_calls_for_single_certificates_kill_the_site.md)
+- [A wrapped import inside a search kept erasures open](wrapped_import_inside_a_search_keeps_erasures_open.md)
 - [A handled import inside a search kept erasures open](handled_import_inside_a_search_keeps_erasures_open.md)
 - [A passing `ImportError` was blamed on the records](passing_import_error_is_blamed_on_the_records.md)
 - [A dated chart with every trait aborted its site](dated_chart_of_an_erased_patient_aborts_the_site.md)

@@ -256,3 +256,6 @@ def test_a_handled_import_that_a_search_quotes_is_no_fault_of_the_machine() -> N
     after_fallback, missing = ValueError("one class"), ModuleNotFoundError("No module named 'cuda'")
     after_fallback.__context__ = missing
     assert [is_fault_of_machine(quoted(error)) for error in (after_fallback, missing)] == [False, True]
+    after_fallback.__context__ = ImportError("Missing optional dependency.\nInstall it.")
+    after_fallback.__context__.__cause__ = missing
+    assert not is_fault_of_machine(quoted(after_fallback))

@@ -38,9 +38,13 @@ _LOST_HELPER_WORDS = re.compile(
 )
 # A search quotes whole tracebacks, whose paths and lines of source may have any word.
 _QUOTED_FRAME = re.compile(r'^  File ".*(\n    .*)*', re.MULTILINE)
+# What a search puts between the reports of its fits.
+_QUOTED_RULE = re.compile(r"^-{20,}$", re.MULTILINE)
 _QUOTED_FRAMES = re.compile(r'^  File ".*(\n  .*)*', re.MULTILINE)
 _QUOTED_PLACE = re.compile(r'^  File "(.*)", line \d+, in (.*)(?:\n    (\w*))?', re.MULTILINE)
-_QUOTED_HANDLED_IMPORT = re.compile(r"^(Import|ModuleNotFound)Error\b.*\n\nDuring handling", re.MULTILINE)
+_QUOTED_HANDLED_IMPORT = re.compile(
+    r"^(Import|ModuleNotFound)Error\b.*(\n.+)*\n\nDuring handling", re.MULTILINE
+)
 _inexactness_collectors: list[list[str]] = []
 
 
@@ -123,10 +127,13 @@ def _is_from_fallback(error: BaseException) -> bool:
 
 
 def _own_words(error: BaseException) -> str:
-    def unless_fallback(handled: re.Match[str]) -> str:
-        return handled[0] if _quoted_handler_gives_up(handled) else ""
-
-    return _QUOTED_FRAME.sub("", _QUOTED_HANDLED_IMPORT.sub(unless_fallback, str(error)))
+    """Its text without frames, and without all that led to a failed import which a fit did without."""
+    reports = []
+    for report in _QUOTED_RULE.split(str(error)):
+        imports = _QUOTED_HANDLED_IMPORT.finditer(report)
+        ends = [handled.end() for handled in imports if not _quoted_handler_gives_up(handled)]
+        reports.append(report[max(ends, default=0) :])
+    return _QUOTED_FRAME.sub("", "".join(reports))
 
 
 def _quoted_handler_gives_up(handled: re.Match[str]) -> bool:

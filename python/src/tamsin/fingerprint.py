@@ -26,7 +26,7 @@ _OWN_FILES = [
 # every federation that upgrades. After a change that alters no sound checkpoint, the new hash goes here, and stands
 # for the first that was released.
 _TRAINS_ALIKE = {
-    "800765c1adaa6b70c7b1cc5fd638d623eaf5c9d49e0960b11d027d72df2ae503": (
+    "92bdfeed3e8a3b8db65ae80652a31f7bb856d85afe3946949a6af594155c1519": (
         "8dcde9350d21798cccaca50cd8f7cf781914fbdb63a04fd3e0e8f13d6595a11a"
     ),
     "e83eb39767abe7a99f7357e8af87060ebb01c1e46b95da17a070410efcc33802": (
