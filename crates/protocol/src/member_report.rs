@@ -19,8 +19,6 @@ pub struct MemberReport {
     pub slices_untrained: u32,
     /// The shards whose members are the first since such a retraining.
     pub retrained: Vec<u32>,
-    /// The log index of the last erasure that the offer is clean of.
-    pub clean_through: crate::LogIndex,
 }
 
 impl MemberReport {

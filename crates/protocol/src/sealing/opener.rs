@@ -30,22 +30,11 @@ pub struct Members {
     pub unreadable: Vec<SiteId>,
     /// What the hospitals have stated of their members, the site's own included.
     pub reports: BTreeMap<SiteId, MemberReport>,
-    /// The earlier contributions that serve in the place of those which are on their way.
-    pub stand_ins: Vec<Digest>,
 }
 
 impl Members {
     /// The name under which these members of the version `name` are served.
     pub fn served_name(&self, name: Digest) -> Digest {
-        if !self.stand_ins.is_empty() {
-            let mixture = (
-                "stand-ins",
-                &self.stand_ins,
-                &self.missing,
-                &self.unreadable,
-            );
-            return Version::name_of_some(name, &mixture);
-        }
         match self.missing.is_empty() {
             true => name,
             false => Version::name_of_some(name, &("lacks", &self.missing, &self.unreadable)),

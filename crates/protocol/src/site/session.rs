@@ -531,10 +531,7 @@ impl Session {
             if let Some(report) = &contribution.report
                 && core.wire_format > WireFormat::PREVIOUS
             {
-                core.send(ToHub::MemberReport(crate::MemberReport {
-                    clean_through: applied,
-                    ..report.clone()
-                }));
+                core.send(ToHub::MemberReport(report.clone()));
             }
             let exchange = &mut core.exchange;
             let messages =

@@ -35,8 +35,6 @@ pub(super) struct Versions {
     fetcher: Fetcher,
     /// The hospitals in the version that was last installed, and how many parts it had of the others.
     installed: (Vec<SiteId>, usize),
-    /// Each hospital's last contribution that had arrived whole, and the erasure that it was clean through.
-    last_whole: BTreeMap<SiteId, (LogIndex, Digest, Arc<[crate::Part]>)>,
     session: ThisSession,
 }
 
@@ -64,7 +62,6 @@ fn forged(why: &'static str) -> Option<Trouble> {
 impl Versions {
     pub(super) fn begin_session(&mut self) {
         self.session = ThisSession::default();
-        self.last_whole.clear();
         self.fetcher.begin_session();
     }
 
@@ -203,7 +200,6 @@ impl Versions {
         if let Some(own) = members.own.as_ref().and_then(|own| own.report.clone()) {
             members.reports.insert(site, own);
         }
-        self.add_stand_ins(&mut members);
         let mut contributions = members.contributions.iter().copied();
         let hospitals = contributions.clone().map(|(maker, _)| maker);
         self.installed = (hospitals.collect(), parts_of_others(&members));
@@ -211,28 +207,6 @@ impl Versions {
         self.session.included = own.map(|(_, name)| name);
         self.session.waiting_since = None;
         serving.install(outputs, version, members, watermark);
-    }
-
-    /// Puts a hospital's last whole contribution in the place of one that is on its way, if no erasure
-    /// lies between the two.
-    fn add_stand_ins(&mut self, members: &mut Members) {
-        let clean_through = |site: &SiteId| Some(members.reports.get(site)?.clean_through);
-        self.last_whole
-            .retain(|site, (through, ..)| clean_through(site) == Some(*through));
-        for (site, name) in &mut members.contributions {
-            let parts = members.others.iter_mut().find(|(maker, _)| maker == site);
-            let Some(((_, parts), through)) = parts.zip(clean_through(site)) else {
-                continue;
-            };
-            if members.missing.iter().all(|(maker, _)| maker != site) {
-                self.last_whole
-                    .insert(*site, (through, *name, Arc::clone(parts)));
-            } else if let Some((_, earlier, earlier_parts)) = self.last_whole.get(site) {
-                (*name, *parts) = (*earlier, Arc::clone(earlier_parts));
-                members.missing.retain(|(maker, _)| maker != site);
-                members.stand_ins.push(*earlier);
-            }
-        }
     }
 
     /// What to ask the leader for now, if anything.
