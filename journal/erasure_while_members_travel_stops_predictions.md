@@ -6,7 +6,7 @@
 
 **Cause.** The erasure ends the installed version, and the next lists members that have not arrived.
 
-**What was weighed.** None of these was built, since each gives up a promise or leaves the case open.
+**What was weighed.** Each of these gives up a promise or leaves the case open.
 
 | design | why not |
 |---|---|
@@ -16,6 +16,8 @@
 | The leader publishes one hospital's load at a time. | A holder's offer cannot wait, so two hospitals of four would still be missing. |
 
 **What waiting costs.** A site that sets `min_serving_share = 0.9` already lets the fence wait, so we ran that design once beside the default. It refused no prediction, and the fence took 8.8 s. By default, 213 of 314 predictions were refused over 6.6 s, and the fence took 0.4 s. We keep the prompt fence.
+
+**What stand-ins did.** We built the first design, in the commit "Try letting a hospital's last whole contribution stand in while its successor travels". Each offer named the last erasure that it was clean of, and a site kept another hospital's last whole contribution while that was unchanged. In one run, none of 286 predictions was refused, and the fence took 0.9 s. But such a mixture is served under a name that leads to the new version's contributions, and not to the stand-ins that gave the risk. Nor does the ledger show what served after the fence. A wrong lineage is worse than a refusal, so we took it out again.
 
 **What would do.** A hospital could go on offering its old members until the others have fetched the new ones. That needs two members for each shard in the engine, a fetch ahead of the version, and a rule for sites that never catch up.
 

@@ -8,4 +8,4 @@
 
 **Fix.** We undid the fallback, and [the bug that it had mended](held_back_layout_takes_over_after_a_lost_disk.md) is open again.
 
-**Test.** The finder's script was run again. The expected failure of that bug shows that no fallback is left.
+**Test.** The expected failure of that bug shows that no fallback is left.
