@@ -1,10 +1,11 @@
 """A link's draft has its 72 hours, also after a hub's clock has been fast."""
 
 import glob
+import shutil
 from collections.abc import Callable
 from datetime import UTC, datetime, timedelta
 
-from federation import Federation, tamsin
+from federation import Federation, eventually, tamsin
 
 
 def restart_ahead(net: Federation, days: int) -> None:
@@ -37,3 +38,34 @@ def test_a_new_draft_of_an_old_erasure_is_due_in_72_hours_after_one_fast_start(
         assert before <= datetime.fromisoformat(draft["due_at"]) - timedelta(days=5 + 3) <= after
         account = net.persist("site-1", "/v1/erasures/export?from=2020-01-01T00:00:00Z&to=2100-01-01T00:00:00Z")
         assert (account["with_drafts"], account["overdue"]) == (1, overdue)
+
+
+def test_a_recovery_after_a_fast_clock_postpones_no_draft(federation: Callable[..., Federation]) -> None:
+    def link(*ids: str) -> None:
+        net.persist("site-1", "/v1/links", json={"links": [ids]}, headers={"Authorization": f"Bearer {feed}"})
+
+    def deadlines() -> list[str]:
+        eventually(lambda: len(net.persist("site-1", "/v1/drafts")["drafts"]) == 2)
+        drafts = sorted(net.persist("site-1", "/v1/drafts")["drafts"], key=lambda draft: draft["id"])
+        return [draft["due_at"] for draft in drafts]
+
+    net = federation(1, "--lease", "2s").start()
+    feed = tamsin("token", "create", net.folder / "site-1", "feed", "--role", "load").strip()
+    net.load("site-1", ["anna", "early-alias", "late-alias", "other"])
+    net.erase("site-1", ["anna"], "complete")
+    link("anna", "early-alias")
+    restart_ahead(net, 30)
+    link("a", "b")
+    restart_ahead(net, 0)
+    link("anna", "late-alias")
+    early, late = deadlines()
+    net.kill("hub-1")
+    shutil.rmtree(net.folder / "hub-1/data")
+    restart_ahead(net, 2)
+    eventually(lambda: "tamsin recover" in net.call("site-1", "/v1/status").text)
+    tamsin("recover", net.folder)
+    net.settle()
+    recovered = deadlines()
+    assert recovered[0] == early and recovered[1] <= late
+    restart_ahead(net, 31)
+    assert deadlines() == recovered

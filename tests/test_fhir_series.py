@@ -269,6 +269,20 @@ def test_an_old_chart_that_the_stated_time_does_not_date_brings_back_no_merge(ho
     assert [identifiers_after(*export) for export in [(1, merged), (2, BOTH[3]), (1, merged)]] == [2, 1, 1]
 
 
+def test_the_labels_time_brings_back_an_undone_merge_only_as_a_draft(hospital: Hospital) -> None:
+    net, anna, bob = hospital.net, f"{SERVER}|anna", f"{SERVER}|bob"
+    merged = BOTH[3] | {"link": [{"other": {"reference": "Patient/anna"}, "type": "replaced-by"}]}
+    export = hospital.export(1, "$export", [*BOTH[:3], merged, *BOTH[4:]])
+    (export / "manifest.json").unlink()
+    assert hospital.load(export) == (0, 2)
+    net.persist("site-1", "/v1/charts", json={"charts": [{"id": bob, "updated_at": at(2)}]})
+    assert hospital.load(export, "--as-of", at(3)) == (0, 2)
+    net.erase("site-1", [anna])
+    hospital.load(export, "--as-of", at(4))
+    hers, his = net.persist("site-1", "/v1/erasures/find", json={"patient_ids": [anna, bob]})["erasures"]
+    assert not his and hers["drafts"]
+
+
 def test_a_second_groups_increment_needs_its_full_export(hospital: Hospital) -> None:
     medical = hospital.export(2, "Group/medical/$export", stay("anna"))
     later = hospital.export(4, f"Group/surgical/$export?_since={at(2)}", [*BOTH[3:5], pulse("bob", 3, 90)])

@@ -116,11 +116,30 @@ pub struct Asserted {
 pub struct Assertion {
     /// The chart's own id.
     pub chart: Asserted,
-    /// Its numbers and merges, each once.
+    /// Its numbers and merges, each once, and perhaps the mark of an [assumed time](Self::assume_time).
     pub others: Vec<Asserted>,
     /// When the hospital last changed the chart, in seconds since 1970, if it says. An assertion that
     /// is older than the ledger's changes nothing, and only a later one brings back what the chart has lost.
     pub updated_s: Option<u32>,
+}
+
+impl Assertion {
+    /// Says that the chart may be much older than its time. That time orders it, but brings nothing back.
+    ///
+    /// The mark is the chart's own id once more, since hubs of earlier releases skip an id that comes twice.
+    pub fn assume_time(&mut self) {
+        self.others.push(self.chart);
+    }
+
+    /// See [`Self::assume_time`].
+    pub(crate) fn has_assumed_time(&self) -> bool {
+        self.others.last() == Some(&self.chart)
+    }
+
+    /// How many numbers and merges it has, former ones included.
+    pub(crate) fn numbers_and_merges(&self) -> usize {
+        self.others.len() - usize::from(self.has_assumed_time())
+    }
 }
 
 /// What an audit trail keeps of an [`Assertion`].

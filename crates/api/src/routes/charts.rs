@@ -213,11 +213,15 @@ async fn assertions(
         let updated_s = chart
             .updated_at
             .and_then(|time| u32::try_from(time.0 / 1_000).ok());
-        assertions.push(Assertion {
+        let mut assertion = Assertion {
             chart: own,
             others,
             updated_s,
-        });
+        };
+        if chart.is_time_assumed {
+            assertion.assume_time();
+        }
+        assertions.push(assertion);
         // This runs on the threads that serve predictions.
         consume_budget().await;
     }

@@ -55,7 +55,7 @@ impl<'a> EntryBuilder<'a> {
             for number in gained {
                 newcomers.entry(number).or_default().insert(chart);
             }
-            if assertion.others.len() >= PERSON_IDENTIFIERS_MAX
+            if assertion.numbers_and_merges() >= PERSON_IDENTIFIERS_MAX
                 || attempt.graph.numbers_of(chart).count() > NUMBERS_EVER_MAX
             {
                 return Err(Reply::LinkRefused(row, LinkRefusal::TooMany));

@@ -18,14 +18,26 @@ pub(super) fn admit(
 ) -> Option<Assertion> {
     let (mut admitted, chart) = (new.clone(), new.chart.identifier.pseudonym);
     let may_be_newer = |own: &&Evidence| own.updated_s.is_some() && own.updated_s >= new.updated_s;
-    let Some(known) = earlier.get(&chart).filter(may_be_newer) else {
+    let known = earlier.get(&chart).filter(may_be_newer);
+    if known.is_none() && !new.has_assumed_time() {
         return Some(admitted);
-    };
+    }
     for other in &mut admitted.others {
         if let Some(before) = earlier.get(&other.identifier.pseudonym) {
             other.relation = Relation::weaker(other.relation, before.relation);
         }
     }
+    let Some(known) = known else {
+        // Only its assumed time makes it the later one, so it may be undoing a correction.
+        let is_dated = |own: &&Evidence| own.updated_s.is_some() && !is_erased;
+        if let Some(own) = earlier.get(&chart).filter(is_dated) {
+            let versions = [own.traits, new.chart.traits];
+            for asserted in std::iter::once(&mut admitted.chart).chain(&mut admitted.others) {
+                asserted.traits = dispute_corrected(chart, asserted.traits, versions);
+            }
+        }
+        return Some(admitted);
+    };
     if new.updated_s.is_some() && new.updated_s < known.updated_s {
         return None;
     }

@@ -125,3 +125,46 @@ fn a_date_of_birth_that_the_same_version_no_longer_states_confirms_nothing() {
     let versions = [(Some(1), 50, &[1][..]), (Some(1), UNSTATED, &[1])];
     after(&versions).check_erasing(10, &[10], &[1, 20]);
 }
+
+/// Sends a version of chart 20 whose time is only assumed.
+fn send_assumed(script: &mut Script, time_s: u32, born: u8, numbers: &[u8]) {
+    let mut chart = assertion(20, born, numbers, Relation::Number);
+    chart.updated_s = Some(time_s);
+    chart.assume_time();
+    script.send_chart(chart, false);
+}
+
+#[test]
+fn an_assumed_time_brings_back_no_number_but_a_later_true_one_does() {
+    for corrected_s in [None, Some(1)] {
+        for is_confirmed in [false, true] {
+            let mut script = after(&[(None, 50, &[1]), (corrected_s, 50, &[])]);
+            send_assumed(&mut script, 2, 50, &[1]);
+            send_assumed(&mut script, 3, 50, &[1]);
+            if is_confirmed {
+                script.version(2, 4, assertion(20, 50, &[1], Relation::Number));
+                script.check_erasing(10, &[10, 20], &[]);
+            } else {
+                script.check_erasing(10, &[10], &[20]);
+            }
+        }
+    }
+}
+
+#[test]
+fn an_assumed_time_undoes_no_dated_correction_of_the_date_of_birth() {
+    let mut script = after(&[(None, 50, &[1]), (Some(1), 90, &[1])]);
+    send_assumed(&mut script, 2, 50, &[1]);
+    send_assumed(&mut script, 3, 50, &[1]);
+    script.check_erasing(10, &[10], &[1, 20]);
+}
+
+#[test]
+fn an_assumed_time_lets_only_a_later_version_add_a_number() {
+    for (time_s, erased) in [(1, &[10][..]), (3, &[10, 20])] {
+        let mut script = after(&[]);
+        send_assumed(&mut script, 2, 50, &[]);
+        send_assumed(&mut script, time_s, 50, &[1]);
+        script.check_erasing(10, erased, &[]);
+    }
+}

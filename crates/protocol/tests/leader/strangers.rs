@@ -170,6 +170,21 @@ fn nor_does_it_if_either_chart_is_undated_or_is_dated_only_afterwards() {
 }
 
 #[test]
+fn the_time_of_a_chart_that_a_load_cannot_date_does_not_show_that_it_had_the_number_first() {
+    for merged_s in [0, 2] {
+        for (asked, spared) in [(10, 11), (11, 10)] {
+            let mut script = with_charts(&[]);
+            script.version(1, merged_s, assertion(10, 50, &[1], Relation::Merged));
+            script.version(1, 0, assertion(11, 90, &[1], Relation::Number));
+            script.call(1, Call::erase([id(asked)]));
+            let [gone, waiting] = script.fates();
+            assert_eq!(gone, [asked]);
+            assert!(waiting.contains(&spared));
+        }
+    }
+}
+
+#[test]
 fn an_undated_merge_joins_the_charts_of_one_call_in_either_order() {
     for (order, asked) in [([0, 1], 10), ([0, 1], 11), ([1, 0], 10)] {
         let mut script = with_charts(&[]);

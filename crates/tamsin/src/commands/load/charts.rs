@@ -104,6 +104,9 @@ impl<'a> Assertions<'a> {
                 "{count} identifiers are too many for one person"
             );
             let updated = identity.updated.map(SystemTime::from);
+            // The flag may be meant for the labels alone, beside an export that is much older.
+            let assumed =
+                as_of.filter(|_| updated.is_none() && export.last_patients.contains(&identity.id));
             Ok(Chart {
                 id,
                 numbers: identity
@@ -126,9 +129,8 @@ impl<'a> Assertions<'a> {
                 birth_date: identity.birth_date.clone(),
                 sex: identity.sex.clone(),
                 birth_order: identity.birth_order,
-                updated_at: updated
-                    .map(Timestamp::from)
-                    .or(as_of.filter(|_| export.last_patients.contains(&identity.id))),
+                updated_at: updated.map(Timestamp::from).or(assumed),
+                is_time_assumed: assumed.is_some(),
             })
         };
         let charts = identities

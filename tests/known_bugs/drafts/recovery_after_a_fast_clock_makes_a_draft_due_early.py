@@ -1,4 +1,4 @@
-"""A hub has run once with its clock a month ahead. A later draft has waited for two days when the ledger is lost. After the recovery, its 72 hours begin again.
+"""A hub has run once with its clock a month ahead. A later draft has waited for two days when the ledger is lost. After the recovery, its 72 hours count from its erasure, and so end early.
 
 It breaks promise 102.
 The cause is that the keepers' copies have only the link's position, which the fast clock has left ahead (crates/protocol/src/state/position_times.rs).

@@ -1,9 +1,7 @@
 """An export with no manifest and no `meta.lastUpdated` has two strangers merged by mistake. The hospital undoes that with a dated chart.
-Later it loads that export again to take a label back, with the present time as `--as-of`. The merge is back, and erasing the woman erases the man.
+Later it loads that export again to take a label back, with the present time as `--as-of`. Erasing the woman must not erase the man.
 
-It breaks promises 38 and 126 (only a later version brings back a merge).
-The cause is that one flag dates both the labels and the undated charts (crates/tamsin/src/commands/load/charts.rs).
-It would be right for a merge that only `--as-of` brings back to be a draft. With `control`, the export is not loaded again."""
+That is what promises 38 and 126 demand. With `control`, the export is not loaded again."""
 
 import json
 import sys
