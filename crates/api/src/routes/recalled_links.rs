@@ -5,6 +5,7 @@
 //! call only where the trail has its confirmation. Anywhere else both are shown.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use itertools::Itertools;
 use tamsin_office::{Action, Event};
@@ -80,6 +81,8 @@ pub struct Withdrawals {
     lists: BTreeMap<Sender, BTreeSet<List>>,
     /// The pairs that were taken back after their last restoration was sent, whether or not that call is lost.
     parted: BTreeMap<Pair, Parting>,
+    /// The same for cancellations, with all that each has named. One takes back only its own draft's list.
+    cancelled: BTreeMap<Pair, Vec<Arc<BTreeSet<Pseudonym>>>>,
     /// The erased ends of cancelled drafts. No later call names those, so they are not noted as lost.
     erased_ends: BTreeSet<Pseudonym>,
     /// The lost versions of each chart. Only the hubs can tell which of them are outdated.
@@ -109,6 +112,8 @@ impl Withdrawals {
         let Some((sender, lists)) = call_in(event) else {
             return;
         };
+        let mut named = None;
+        let all_named = || Arc::new(lists.iter().flatten().map(|id| id.pseudonym).collect());
         for pair in lists.iter().flat_map(pairs_in) {
             match event.action {
                 Action::Unlinked => _ = self.parted.entry(pair).or_insert(Parting::Unconfirmed),
@@ -117,8 +122,22 @@ impl Withdrawals {
                     known.and_modify(|known| *known = sender.parting().max(*known));
                 }
                 // The ledger refuses a cancellation only if the draft has been decided already.
-                Action::DraftCancelled => _ = self.parted.insert(pair, Parting::OfEverybody),
-                Action::LinksRestored => _ = self.parted.remove(&pair),
+                Action::DraftCancelled => {
+                    let named = Arc::clone(named.get_or_insert_with(all_named));
+                    self.cancelled.entry(pair).or_default().push(named);
+                    self.parted.entry(pair).or_insert(Parting::Unconfirmed);
+                }
+                Action::LinksRestored => {
+                    self.parted.remove(&pair);
+                    self.cancelled.remove(&pair);
+                }
+                // A feed's withdrawal that found no link keeps no later one out.
+                Action::Linked
+                    if self.parted.get(&pair) == Some(&Parting::OfLimitedSenders)
+                        && sender.is_limited =>
+                {
+                    self.parted.insert(pair, Parting::Unconfirmed);
+                }
                 _ => {}
             }
         }
@@ -147,7 +166,12 @@ impl Withdrawals {
 
     /// The sender's `list`, or else those of its pairs that are not known to be taken back.
     fn left_of(&self, sender: &Sender, list: List) -> Vec<List> {
-        let stands = |pair: Pair| self.parted.get(&pair) < Some(&sender.parting());
+        let ids = BTreeSet::from_iter(list.iter().map(|id| id.pseudonym));
+        let stands = |pair: Pair| {
+            let mut cancellations = self.cancelled.get(&pair).into_iter().flatten();
+            self.parted.get(&pair) < Some(&sender.parting())
+                && !cancellations.any(|named| named.is_subset(&ids))
+        };
         if pairs_in(&list).all(stands) {
             return vec![list];
         }

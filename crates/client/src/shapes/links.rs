@@ -73,7 +73,7 @@ pub struct Chart {
     /// only a later one brings back a number or a merge. It may be at most five minutes ahead.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub updated_at: Option<Timestamp>,
-    /// Whether the chart may be much older than `updated_at`. That time then brings back no number or merge, and
+    /// Whether the chart may be much older than `updated_at`, or than the last one sent. It then brings back no number or merge, and
     /// settles no change of sex or date of birth.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_time_assumed: bool,

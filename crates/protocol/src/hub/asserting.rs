@@ -117,6 +117,7 @@ impl<'a> EntryBuilder<'a> {
         let hospital = self.state.governance().original(sender.author.site);
         let mut earlier = self.said_by(attempt, sender, chart);
         let is_erased = self.is_erased(chart);
+        let stated_s = assertion.updated_s;
         let Some(assertion) = &admit(assertion, &earlier, is_erased) else {
             return Ok(None);
         };
@@ -220,7 +221,7 @@ impl<'a> EntryBuilder<'a> {
                 names_person: asserted.names_person,
                 is_local: asserted.is_local,
                 is_limited: sender.is_limited,
-                updated_s: time_of(asserted, before, assertion),
+                updated_s: time_of(asserted, before, assertion, stated_s),
             };
             note(attempt, number, before, evidence);
             if is_carried_word_due {

@@ -9,6 +9,10 @@ use std::collections::BTreeMap;
 use crate::Relation::{Former, Merged, Number, Own};
 use crate::{Asserted, Assertion, Evidence, Pseudonym, Relation, Traits};
 
+/// The time that is assumed of a chart which has none. Once a chart has had a time, no undated version
+/// brings back what it has lost.
+const LONG_AGO_S: u32 = 0;
+
 /// What counts of `new`, given what its hospital has said `earlier` of each of the chart's identifiers.
 /// Nothing if it is outdated.
 pub(super) fn admit(
@@ -28,6 +32,7 @@ pub(super) fn admit(
         }
     }
     let Some(known) = known else {
+        admitted.updated_s.get_or_insert(LONG_AGO_S);
         // Only its assumed time makes it the later one, so it may be undoing a correction.
         let is_dated = |own: &&Evidence| own.updated_s.is_some() && !is_erased;
         if let Some(own) = earlier.get(&chart).filter(is_dated) {
@@ -106,18 +111,19 @@ pub(super) fn dispute_corrected(
     }))
 }
 
-/// The [time to keep](Evidence::updated_s) with an identifier of the version `new`.
+/// The [time to keep](Evidence::updated_s) with an identifier of the admitted version `new`. That may have
+/// borrowed an earlier version's time, so only the one that it has `stated_s` dates a number.
 pub(super) fn time_of(
     asserted: &Asserted,
     before: Option<Evidence>,
     new: &Assertion,
+    stated_s: Option<u32>,
 ) -> Option<u32> {
     let kept_s = before.and_then(|before| before.updated_s);
     match (before.map(|before| before.relation), asserted.relation) {
         (_, Own) => new.updated_s,
         _ if asserted.is_local => None,
         (Some(Merged | Former), Merged) | (Some(Number), Number) | (_, Former) => kept_s,
-        // `tamsin load` gives the time zero to charts that it cannot date, so that orders no two charts.
-        _ => new.updated_s.filter(|&time_s| time_s > 0),
+        _ => stated_s.filter(|&time_s| time_s > LONG_AGO_S),
     }
 }

@@ -67,8 +67,11 @@ impl EntryBuilder<'_> {
                 let closes_pair = lists().all(|word| self.may_cancel(sender, &word));
                 // The link may be lost too, and its feed will then send it again.
                 let is_unknown = pair.words().iter().all(|word| word.is_suggestion());
+                // So may a restoration, at this site or another, which this withdrawal had overruled.
+                let may_be_restored =
+                    !sender.is_limited && !follows_recovery && pair.standing().next().is_none();
                 let standing = pair.standing().filter(|word| self.may_cancel(sender, word));
-                for word in standing.chain(is_unknown.then_some(link)) {
+                for word in standing.chain((is_unknown || may_be_restored).then_some(link)) {
                     if !pair.may_be_retracted(&word) {
                         let list = (!closes_pair).then_some(word.list.hash);
                         let remark = Remark::RetractedInDoubt { list, position };

@@ -252,8 +252,14 @@ impl<'a> Search<'a> {
             && other.is(Number)
             && is_merge(merge, other)
             && contradict(merge, other)
-            && since(other) > since(merge)
-            && times_s.is_none_or(|(carried_s, merged_s)| carried_s > merged_s)
+            && match times_s {
+                // The chart may have had the number once before, so its first word says too little.
+                Some((carried_s, merged_s)) => {
+                    carried_s > merged_s
+                        && since(other).max(Some(other.evidence.position)) > since(merge)
+                }
+                None => since(other) > since(merge),
+            }
     }
 
     /// Whether `merge` names its other chart by a number that may be a stranger's.

@@ -19,9 +19,6 @@ use crate::target::PATIENCE;
 /// However many ids each has, this many charts fit in one request.
 const REQUEST_CHARTS: usize = IDS_MAX / PERSON_IDENTIFIERS_MAX;
 
-/// Is earlier than any real time. Once a chart has had a time, no undated version brings back what it has lost.
-const LONG_AGO: Timestamp = Timestamp(0);
-
 const PLACES_SHOWN: usize = 20;
 
 /// The file and the line of a Patient, for a message.
@@ -63,8 +60,6 @@ pub struct Assertions<'a> {
     /// One for each of `identities`.
     charts: Vec<Chart>,
     systems: BTreeSet<&'a str>,
-    /// Whether the sender has stated a time, and so relies on old charts undoing no correction.
-    has_stated_time: bool,
 }
 
 impl<'a> Assertions<'a> {
@@ -105,8 +100,7 @@ impl<'a> Assertions<'a> {
             );
             let updated = identity.updated.map(SystemTime::from);
             // The flag may be meant for the labels alone, beside an export that is much older.
-            let assumed =
-                as_of.filter(|_| updated.is_none() && export.last_patients.contains(&identity.id));
+            let assumed = as_of.filter(|_| export.last_patients.contains(&identity.id));
             Ok(Chart {
                 id,
                 numbers: identity
@@ -130,7 +124,7 @@ impl<'a> Assertions<'a> {
                 sex: identity.sex.clone(),
                 birth_order: identity.birth_order,
                 updated_at: updated.map(Timestamp::from).or(assumed),
-                is_time_assumed: assumed.is_some(),
+                is_time_assumed: as_of.is_some() && updated.is_none(),
             })
         };
         let charts = identities
@@ -145,7 +139,6 @@ impl<'a> Assertions<'a> {
             identities,
             charts,
             systems,
-            has_stated_time: as_of.is_some(),
         })
     }
 
@@ -154,37 +147,16 @@ impl<'a> Assertions<'a> {
         self.systems.iter().map(|&system| system.into())
     }
 
-    /// Sees to it that the undated charts never regain a number or a merge. They may be older than the stated time.
-    async fn guard_undated(&self, site: &Client) -> Result<()> {
-        let undated = self
-            .charts
-            .iter()
-            .filter(|it| it.updated_at.is_none() && has_numbers(it));
-        let dated = Vec::from_iter(undated.map(|chart| Chart {
-            updated_at: Some(LONG_AGO),
-            ..chart.clone()
-        }));
-        for some in dated.chunks(REQUEST_CHARTS) {
-            let request = Charts {
-                charts: some.to_vec(),
-            };
-            let reply = retry_change(PATIENCE, || site.assert_charts(&request)).await?;
-            reply.erasures.iter().for_each(announce);
-        }
-        if !dated.is_empty() {
-            eprintln!(
-                "--as-of does not date {} Patients, since the last export lacks them, and each file \
-                 that you name is an export. If the files are one export, name their folder.",
-                dated.len()
-            );
-        }
-        Ok(())
-    }
-
     /// Returns once all are durable. The inner result fails with code 4 if a person must look at some.
     pub async fn send(self, site: &Client) -> Result<Result<()>> {
-        if self.has_stated_time {
-            self.guard_undated(site).await?;
+        let is_undated = |chart: &&Chart| {
+            chart.is_time_assumed && chart.updated_at.is_none() && has_numbers(chart)
+        };
+        if let count @ 1.. = self.charts.iter().filter(is_undated).count() {
+            eprintln!(
+                "--as-of does not date {count} Patients, since the last export lacks them, and each file \
+                 that you name is an export. If the files are one export, name their folder."
+            );
         }
         let mut drafts = BTreeSet::new();
         let (mut withdrawn, mut crowded, mut still_linked) = (Vec::new(), Vec::new(), Vec::new());
