@@ -41,11 +41,14 @@ impl EntryBuilder<'_> {
         state: LinkState,
         lists: &[Vec<Identifier>],
     ) -> Vec<usize> {
-        let mut attempt = self.attempt();
+        let (mut attempt, mut said) = (self.attempt(), BTreeSet::new());
         for (&first, others) in lists.iter().filter_map(|list| list.split_first()) {
             for &other in others {
                 for link in self.links_in(&[first, other], sender.author) {
-                    attempt.say_for(sender, PatientLink { state, ..link });
+                    // Each repeat would lengthen its pair, and the time would be quadratic.
+                    if said.insert(link.ends) {
+                        attempt.say_for(sender, PatientLink { state, ..link });
+                    }
                 }
             }
         }
