@@ -12,7 +12,9 @@
 
 **What it costs.** A row in each hub's database for each entry with a link or a request, until the time has caught up. An export asks one more question for each recent draft of an erasure that is over 72 hours old. A draft that is made while the leader's clock is slow falls due that much earlier, but never before its erasure.
 
-**What is left.** The keepers' copies have only the position, so after a recovery such a draft counts from its return. [A script](../tests/known_bugs/drafts/recovery_after_a_fast_clock_postpones_a_draft.py) shows that. A draft from the fast run itself has no true time anywhere.
+**That fix postponed drafts at a recovery,** even those from before the fast run, since it dated them by the entry that brought them back. An entry that was written after a position's epoch had ended now dates nothing.
+
+**What is left.** The keepers' copies have only the position, so after a recovery such a draft counts from its erasure, and falls due early. Keeping its time needs a new kind of copy. [A script](../tests/known_bugs/drafts/recovery_after_a_fast_clock_makes_a_draft_due_early.py) shows that. A draft from the fast run itself has no true time anywhere.
 It counts from the first entry after the correction, and from its position once the time has caught up.
 
-**The test.** `tests/test_draft_deadlines.py`, which was seen to fail without the second fix.
+**The test.** `tests/test_draft_deadlines.py`, whose tests were seen to fail without the second fix and the third.

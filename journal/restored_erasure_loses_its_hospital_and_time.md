@@ -15,3 +15,4 @@
 **What is left.** The erasure is fenced, purged and completed again, and has the times of those later steps, since the restore had brought the records back. A line has no voucher if it was written by an earlier release, under one, or by a removed hospital. Its erasure is then a new request, as before.
 
 **The test.** `test_a_restored_erasure_keeps_its_hospital_its_asker_and_its_time` in `tests/test_restored_trails.py`, which failed before the fix, and `vouchers` in `crates/protocol/tests/leader`.
+[A script](../tests/known_bugs/reports/erasure_from_a_trail_gets_new_times.py) shows the new times, as an expected failure.

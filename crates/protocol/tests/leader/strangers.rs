@@ -185,6 +185,27 @@ fn the_time_of_a_chart_that_a_load_cannot_date_does_not_show_that_it_had_the_num
 }
 
 #[test]
+fn a_strangers_earlier_versions_do_not_show_that_he_had_the_number_first() {
+    let his = |numbers, relation| assertion(11, 90, numbers, relation);
+    for (first, updated_s) in [
+        (his(&[], Relation::Number), None),
+        (his(&[1], Relation::Number), Some(4)),
+        (his(&[1], Relation::Former), Some(4)),
+    ] {
+        let mut script = with_charts(&[]);
+        script.version(1, 1, first);
+        script.version(1, 2, his(&[], Relation::Number));
+        script.version(1, 3, assertion(10, 50, &[1], Relation::Merged));
+        let chart = his(&[1], Relation::Number);
+        script.send_chart(Assertion { updated_s, ..chart }, false);
+        script.call(1, Call::erase([id(10)]));
+        let [gone, waiting] = script.fates();
+        assert_eq!(gone, [10]);
+        assert!(waiting.contains(&11));
+    }
+}
+
+#[test]
 fn an_undated_merge_joins_the_charts_of_one_call_in_either_order() {
     for (order, asked) in [([0, 1], 10), ([0, 1], 11), ([1, 0], 10)] {
         let mut script = with_charts(&[]);
