@@ -39,7 +39,7 @@ pub async fn note(app: &App, witnessed: TrailMark) -> Result<()> {
     if !app.site.with_rules(|rules| rules.is_removed()).await? {
         compare(app, witnessed).await?;
     } else {
-        look_for_listed_requests(app, witnessed).await?;
+        look_for_listed_requests(app, witnessed, &mut LaterEvents::default()).await?;
     }
     app.office.end_comparison().await?;
     is_checked.store(true, Ordering::SeqCst);
@@ -57,15 +57,16 @@ async fn compare(app: &App, witnessed: TrailMark) -> Result<()> {
     }
     let_hubs_follow_links(app).await?;
     let last_id = unwitnessed.after;
+    let mut later = later_events(app, &unwitnessed).await?;
     look_for_listed_requests(
         app,
         TrailMark {
             last_id,
             ..witnessed
         },
+        &mut later,
     )
     .await?;
-    let later = later_events(app, &unwitnessed).await?;
     let lost = unknown_to_ledger(app, later.erased.clone()).await?;
     // A call that a crash cut off is in no ledger either, so it takes some sign of a loss.
     if !unwitnessed.follows_restore {
@@ -154,21 +155,26 @@ async fn lost_changes(
     Ok((withdrawals, changes))
 }
 
-/// Hands the lost requests of each registry back to its next list.
-async fn look_for_listed_requests(app: &App, witnessed: TrailMark) -> Result<()> {
+/// Hands the lost requests of each registry back to its next list, and notes that in `later`.
+async fn look_for_listed_requests(
+    app: &App,
+    witnessed: TrailMark,
+    later: &mut LaterEvents,
+) -> Result<()> {
     for (registry, patients) in app.office.unwitnessed_listings(witnessed) {
         for some in patients.chunks(IDS_MAX) {
             let statuses = app.site.lookup(some.to_vec()).await?;
             let lost = std::iter::zip(some, statuses).filter(|(_, status)| status.is_none());
             let lost = Vec::from_iter(lost.map(|(&patient, _)| patient));
             if !lost.is_empty() {
+                later.listed.extend(&lost);
                 let mut event = Event::anonymous(Action::RegistryRequestsLost).about(lost);
                 event.reference = Some(registry.clone());
                 app.office.record(event).await?;
             }
         }
     }
-    super::registries::request_lost_departures(app, witnessed).await
+    super::registries::request_lost_departures(app, witnessed, |ids| later.in_calls(ids)).await
 }
 
 /// Notes the requests after the event `compared_id` that the ledger lacks, and that no later event explains.
