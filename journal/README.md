@@ -172,7 +172,9 @@ One page for each: how it showed, its cause, the fix and its test, and what the 
 
 ### Open
 
-- [Taking a label back with `--as-of` restores an undone merge](label_taken_back_with_as_of_restores_an_undone_merge.md)
+- [A true merge is doubted although its duplicate came first](true_merge_is_doubted_though_its_duplicate_came_first.md)
+- [A long request whose last rows join its people stands in part](long_request_whose_last_rows_join_its_people_stands_in_part.md)
+- [A restored linked id is a request in another hospital's name](restored_linked_id_is_a_request_in_another_hospitals_name.md)
 - [An erased patient's date of birth can be guessed](erased_patients_date_of_birth_can_be_guessed.md)
 - [An earlier release's restoration falls to a fast clock](earlier_releases_restoration_falls_to_a_fast_clock.md)
 These are the README's [known issues](../README.md#known-issues). Most are fixed in part, and their pages say what remains.
@@ -837,6 +839,14 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [A restored erasure dropped the records of a number's true owner](restored_erasure_drops_records_of_numbers_true_owner.md)
 - [A withdrawal that the trail remembered was dropped](withdrawal_that_the_trail_remembers_is_dropped.md)
 - [`--as-of` dated no chart unless the Patients came last](as_of_dates_no_chart_unless_patients_come_last.md)
+- [Taking a label back with `--as-of` restores an undone merge](label_taken_back_with_as_of_restores_an_undone_merge.md)
+- [An undated version of a stranger's chart joined an earlier merge](undated_version_of_a_dated_stranger_joins_an_earlier_merge.md)
+- [The restored erasure of one who left a registry gets a new deadline](restored_erasure_of_one_who_left_a_registry_gets_a_new_deadline.md)
+- [A chart that had lost its only merge regained it under `--as-of`](chart_that_lost_its_only_merge_regains_it_under_as_of.md)
+- [An export that undid a merge erased the stranger](export_that_undoes_a_merge_erases_the_stranger_under_as_of.md)
+- [A lost cancellation of one draft dropped another](lost_cancellation_of_one_draft_drops_the_true_charts_draft.md)
+- [A resent restoration erased a stranger whose link was withdrawn again](resent_restoration_erases_a_stranger_whose_link_was_withdrawn_again.md)
+- [A feed's long request that repeated a pair stopped all predictions](feeds_long_request_that_repeats_a_pair_stops_all_predictions.md)
 - [The wait for one trail stopped all erasures at another site](wait_for_one_trail_stops_all_erasures_at_another_site.md)
 - [A second withdrawal was not named, and a resend erased a stranger](second_withdrawal_is_not_named_and_the_resend_erases_a_stranger.md)
 - [A draft of a rewritten number gained the real patient](draft_of_a_rewritten_number_gains_the_real_patient.md)

@@ -6,6 +6,8 @@
 
 **The cause.** Lost departures are asked for before the trail's vouchers are read.
 
-**What was weighed.** Asking for them later would name some as lost requests meanwhile. They should be sent with their vouchers. No fix has been built.
+**What was weighed.** Asking for them later would name some as lost requests meanwhile.
 
-**The test.** [Its script](../tests/known_bugs/drafts/restored_erasure_of_one_who_left_a_registry_gets_a_new_deadline.py) is an expected failure.
+**The fix.** The vouchers are read first, and the departures are sent with them.
+
+**The test.** [Its script](../tests/known_bugs/fixed/restored_erasure_of_one_who_left_a_registry_gets_a_new_deadline.py), which failed before the fix.

@@ -45,6 +45,17 @@ All 44 reproductions of drafts, persons and identifiers passed after the fixes b
 | An approved draft's restored erasure is reported as `requests_lost`, and that trouble stays after another site has erased the patient. | [Fixed](lost_request_stays_a_trouble_after_its_erasure_is_back.md). |
 | An upgrade from 6881317d names a refused request as `requests_lost`. | It does, for one that got 503 within ten seconds of the trail's last event. That is a limit. That release noted neither refusals nor whether a folder is current, so a restore that lost a confirmed request leaves the same files. The trouble is true, since the ledger lacks that erasure, and ends once the request is sent again. |
 | A draft that names only `412345.0` gains the real patient. | [Fixed](draft_of_a_rewritten_number_gains_the_real_patient.md). |
+| Taking a label back with `--as-of` restores an undone merge. | [Fixed](label_taken_back_with_as_of_restores_an_undone_merge.md). |
+| An undated version of a stranger's chart joined an earlier merge. | [Fixed in part](undated_version_of_a_dated_stranger_joins_an_earlier_merge.md). |
+| The restored erasure of one who left a registry gets a new deadline. | [Fixed](restored_erasure_of_one_who_left_a_registry_gets_a_new_deadline.md). |
+| A chart that had lost its only merge regained it under `--as-of`. | [Fixed](chart_that_lost_its_only_merge_regains_it_under_as_of.md). |
+| An export that undid a merge erased the stranger. | [Fixed](export_that_undoes_a_merge_erases_the_stranger_under_as_of.md). |
+| A lost cancellation of one draft dropped another. | [Fixed](lost_cancellation_of_one_draft_drops_the_true_charts_draft.md). |
+| A resent restoration erased a stranger whose link was withdrawn again. | [Fixed](resent_restoration_erases_a_stranger_whose_link_was_withdrawn_again.md). |
+| A feed's long request that repeated a pair stopped all predictions. | [Fixed](feeds_long_request_that_repeats_a_pair_stops_all_predictions.md). |
+| A true merge is doubted although its duplicate came first. | [Open](true_merge_is_doubted_though_its_duplicate_came_first.md). |
+| A long request whose last rows join its people stands in part. | [Open](long_request_whose_last_rows_join_its_people_stands_in_part.md). |
+| A restored linked id is a request in another hospital's name. | [Open](restored_linked_id_is_a_request_in_another_hospitals_name.md). |
 
 ## Three scripts that no rule can pass
 

@@ -1,8 +1,6 @@
-"""A registry's list has Anna erased, and she leaves the next list. Every node is restored, with its trail. Her erasure comes back with a new `accepted_at` and deadline.
+"""A registry's list has Anna erased, and she leaves the next list. Every node is restored, with its trail. Her erasure must keep its `accepted_at` (promises 50 and 82).
 
-It breaks promises 50 and 82.
-The cause is that lost departures are asked for before the trail's vouchers are read (crates/api/src/routes/lost_requests.rs).
-It would be right for her erasure to keep its time. With `control`, she stays on the list."""
+With `control`, she stays on the list."""
 
 import sys
 
