@@ -890,7 +890,14 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [A halt ended without an operator if every site had gone back](halt_ends_without_an_operator_if_every_site_went_back.md)
 - [A removed hospital with an old disk hid its patients](removed_hospital_with_an_old_disk_hides_its_patients.md)
 - [A returning roster stopped the leader while a hub was down](returning_roster_stops_the_leader_while_a_hub_is_down.md)
-- [A restore of every node undid a removal](restore_of_every_node_undoes_a_removal.md)
+- [A restore of every node undoes a removal (open)](restore_of_every_node_undoes_a_removal.md)
+- [A kept removal lost the removed hospital's erasures](kept_removal_silences_the_removed_hospitals_trail.md)
+- [A kept removal dropped a withdrawal, and a stranger was erased](kept_removal_drops_a_withdrawal_and_erases_a_stranger.md)
+- [An earlier write-off ended a later loss](earlier_write_off_ends_a_later_loss_without_an_admin.md)
+- [An audit failed an honest site after a damaged trail was restored](audit_fails_an_honest_site_after_a_damaged_trail_backup.md)
+- [A site of d5d8d780 took `--nothing-restored` for consent](nothing_restored_at_an_earlier_site_consents_to_a_recovery.md)
+- [A hung etcd member passed for one that was catching up](hung_member_passes_for_receiving.md)
+- [A series with logs refuses a corrected label after the upgrade (open)](series_with_logs_refuses_a_corrected_label_after_the_upgrade.md)
 - [The status said to start a site that was running](status_says_to_start_a_running_site.md)
 - [Members of two etcd clusters waited for ever](members_of_two_etcd_clusters_wait_for_ever.md)
 - [One hub's old snapshot made a sound hub give its member up](old_snapshot_of_one_hub_makes_a_sound_hub_give_up.md)

@@ -9,6 +9,6 @@
 **The fix.** The identifiers of one person complete together. So if some identifiers of one call were complete before the rest, and only an earlier erasure joins the two groups, the first group was a person by itself.
 The leader writes that person down ahead of the whole one (`protocol/src/hub/recovery/earlier_persons.rs`). A change to the rule for addenda would have altered the results of written entries, and would have left the count of identifiers wrong.
 
-**What is left.** If both groups completed in the same entry, their receipts are those that the present release gives for one person. The recovery then counts them all in `identifiers`. It opens no addendum, and changes no time or outcome.
+**What is left.** If both groups completed in the same entry, their receipts are those that the present release gives for one person. The recovery then counts them all in `identifiers`. It opens no addendum, and changes no time or outcome. We made no attempt at that, since a receipt does not list the person. `a_recovery_adds_no_identifier_to_erasures_that_an_earlier_release_completed_together` is its expected failure.
 
 **The test.** `earlier_persons` in `crates/protocol` writes the entry as d5d8d780 did. It was seen to fail without the fix, on the count of identifiers. The script that found the bug needs the program of d5d8d780, and so is not in the repository. It now passes.

@@ -1,4 +1,4 @@
-# A restore of every node undid a removal
+# A restore of every node undoes a removal (open)
 
 **Found by.** An independent test of restores, as a lead. We reproduced it on real processes.
 
@@ -6,12 +6,11 @@
 
 **The cause.** The signed membership was only in the ledger and the recovery logs. The trail has proposals and approvals, but does not say which were carried out.
 
-**The fix.** Once a hospital has been removed, each site also keeps the signed configuration in `data/office/`, which a restore keeps and the trail's backups include (`site/src/kept_removals.rs`).
-At its start, a site takes over a copy that continues its own decisions and has a further removal. The hubs then see a lost head, halt, and reinstate the membership as in any recovery.
-A line in the trail and a warning would have been simpler, but the removed hospital would have got the model until somebody read it.
+**What was tried.** In 4227b80b, each site kept the signed configuration beside its trail, and took a later removal from it at its start. The hubs halted, and reinstated the membership.
+But a removed hospital's trail is never compared with the ledger. So [its erasures were lost](kept_removal_silences_the_removed_hospitals_trail.md), and [a stranger was erased](kept_removal_drops_a_withdrawal_and_erases_a_stranger.md). The copy was also missing from the mirror, and an older backup of it could overwrite later decisions.
 
-**The cost.** Such a restore now takes `tamsin recover`, after which each restored site says `records_missing`, as it does if its machine was not rebooted.
+**Why we undid it.** A hospital can be removed again, though it gets the model meanwhile. A wrong erasure is for good. A right fix must hear that hospital's trail before the removal returns, without letting it keep the others waiting.
 
-**What is left.** Other decisions since the backup come back only together with a removal. If every trail goes back too, nothing is left to show the removal.
+**What else is left.** The other decisions since the backup are lost in the same way. By reading, a restored hospital's trail also goes unheard if its removal survives at another node, and its requests do not. We have not run that.
 
-**The test.** `test_a_removal_outlasts_a_restore_of_every_node_if_one_trail_does`, which was seen to fail without the fix.
+**The test.** [Its script](../tests/known_bugs/ledger/restore_of_every_node_undoes_a_removal.py) is an expected failure. It replaces the test of the undone fix.

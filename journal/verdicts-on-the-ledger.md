@@ -33,7 +33,12 @@ Nothing was run for a row unless the row or its page says so.
 | A halt ended without an operator if every site had gone back. | [halt_ends_without_an_operator_if_every_site_went_back](halt_ends_without_an_operator_if_every_site_went_back.md) |
 | A removed hospital with an old disk hid its patients. | [removed_hospital_with_an_old_disk_hides_its_patients](removed_hospital_with_an_old_disk_hides_its_patients.md) |
 | A returning roster stopped the leader while a hub was down. | [returning_roster_stops_the_leader_while_a_hub_is_down](returning_roster_stops_the_leader_while_a_hub_is_down.md) |
-| A restore of every node undid a removal. | [restore_of_every_node_undoes_a_removal](restore_of_every_node_undoes_a_removal.md) |
+| A kept removal lost the removed hospital's erasures. | [kept_removal_silences_the_removed_hospitals_trail](kept_removal_silences_the_removed_hospitals_trail.md) |
+| A kept removal dropped a withdrawal, and a stranger was erased. | [kept_removal_drops_a_withdrawal_and_erases_a_stranger](kept_removal_drops_a_withdrawal_and_erases_a_stranger.md) |
+| An earlier write-off ended a later loss. | [earlier_write_off_ends_a_later_loss_without_an_admin](earlier_write_off_ends_a_later_loss_without_an_admin.md) |
+| An audit failed an honest site after a damaged trail was restored. | [audit_fails_an_honest_site_after_a_damaged_trail_backup](audit_fails_an_honest_site_after_a_damaged_trail_backup.md) |
+| A site of d5d8d780 took `--nothing-restored` for consent. | [nothing_restored_at_an_earlier_site_consents_to_a_recovery](nothing_restored_at_an_earlier_site_consents_to_a_recovery.md) |
+| A hung etcd member passed for one that was catching up. | [hung_member_passes_for_receiving](hung_member_passes_for_receiving.md) |
 | The status said to start a site that was running. | [status_says_to_start_a_running_site](status_says_to_start_a_running_site.md) |
 | Members of two etcd clusters waited for ever. | [members_of_two_etcd_clusters_wait_for_ever](members_of_two_etcd_clusters_wait_for_ever.md) |
 | One hub's old snapshot made a sound hub give its member up. | [old_snapshot_of_one_hub_makes_a_sound_hub_give_up](old_snapshot_of_one_hub_makes_a_sound_hub_give_up.md) |
@@ -89,6 +94,9 @@ An independent test tried these two with one hub and two hospitals, and neither 
 | A restored site without keepers acts on no request. | [Fixed](restored_site_without_keepers_acts_on_no_request.md). |
 | At 400 hospitals, a new leader took 20 s to welcome the sites, and some refused predictions. | It breaks promise 75, where it is marked. [One cause of refusals](roster_in_parts_lets_a_lease_run_out.md) is fixed, and the rows that [the slow sweep](four-hundred-hospitals.md#open-a-new-leader-after-many-storms) leaves to a welcome are [now bounded](welcome_lists_every_owed_erasure.md). The run, which needs 500,000 erasures, has not been repeated. |
 | The last hospital gets no lease from a paused hub. | It has a script, and [no rule can be both safe and live](limits-without-a-fix.md#the-last-hospital-returns-to-a-hub-that-was-paused). |
+| A restore of every node undoes a removal. | [Its fix bred worse bugs, and is undone.](restore_of_every_node_undoes_a_removal.md) It has a script. |
+| A sound hub gives its member up after its clock went back. | [The quorum now returns](old_snapshot_of_one_hub_makes_a_sound_hub_give_up.md), once every hub is up. It has a script. |
+| A recovery raises `identifiers` of an erasure that d5d8d780 completed. | [The rules show it](recovery_gives_a_complete_erasure_a_false_addendum.md), as an expected failure. |
 | On an overloaded machine, recovering 580,000 requests took 707 s, and lookups got 503 for 270 s more. | It is slow, but it ended with right answers, and no promise limits a recovery's time. It was not measured again. |
 
 ## A ledger that names an earlier vocabulary again

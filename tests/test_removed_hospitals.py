@@ -94,35 +94,3 @@ def test_a_loss_that_only_a_removed_hospital_shows_waits_for_an_operator_too(
         eventually(lambda site=site: "no operator has consented" in trouble(net, site))
     tamsin("recover", net.folder / "site-2")
     assert net.persist("site-1", "/v1/network")["sites"][3]["state"] == "removed"
-
-
-@pytest.mark.parametrize("trail", ["office", "office/restored-1"])
-def test_a_removal_outlasts_a_restore_of_every_node_if_one_trail_does(
-    federation: Callable[..., Federation], tmp_path: Path, trail: str
-) -> None:
-    net = federation(4, "--lease", "2s", "--approvals", "1").start()
-    nodes = list(net.processes)
-    net.load("site-1", ["patient", "other"])
-    net.settle()
-    for node in nodes:
-        net.kill(node)
-        shutil.copytree(net.folder / node / "data", tmp_path / "backup" / node)
-    net.start(*nodes).settle()
-    remove(net)
-
-    for node in nodes:
-        net.kill(node)
-    shutil.move(net.folder / "site-2/data/office", tmp_path / "trail")
-    for node in nodes:
-        net.witness(node).unlink()
-        shutil.rmtree(net.folder / node / "data")
-        shutil.copytree(tmp_path / "backup" / node, net.folder / node / "data")
-    shutil.rmtree(net.folder / "site-2/data/office")
-    shutil.copytree(tmp_path / "trail", net.folder / "site-2/data" / trail)
-    net.start(*nodes)
-    eventually(lambda: "no operator has consented" in trouble(net, "site-1"))
-    tamsin("recover", net.folder)
-    assert net.persist("site-1", "/v1/network")["sites"][3]["state"] == "removed"
-    assert "was removed" in trouble(net, REMOVED)
-    eventually(lambda: net.call("site-2", "/v1/status").json()["settled"])
-    tamsin("audit", net.folder / "site-2")

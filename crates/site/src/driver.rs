@@ -23,7 +23,6 @@ use tokio::time::timeout;
 
 use crate::combining::{Combining, ServingPlan};
 use crate::input::{Input, LinkId, Waiter};
-use crate::kept_removals;
 use crate::log_writer::{self, LogTask};
 use crate::recovery_log::{self, RecoveryLog};
 use crate::served_log::{self, Lineage};
@@ -329,7 +328,6 @@ impl Driver {
                 Output::Remember(signed) => {
                     let is_saved = self.remember(recovery_log::CONFIGURATION, &signed);
                     self.unsaved_configuration = (!is_saved).then(|| Arc::clone(&signed));
-                    kept_removals::keep(&self.config, &signed, self.rules.governance());
                     let declarations = signed.configuration.systems.clone();
                     let systems = Systems::of(&self.config, self.rules.governance(), declarations);
                     self.systems.store(Arc::new(systems));

@@ -18,7 +18,6 @@ mod error;
 mod extent;
 mod identifiers;
 mod input;
-mod kept_removals;
 mod layout;
 mod lineage;
 mod links;
@@ -154,7 +153,6 @@ impl Site {
         // Another federation's site may have run in this folder.
         let (hubs, origin) = (&config.trust.hubs, &config.trust.origin);
         (memory.witnessed).take_if(|head| !hubs.iter().any(|hub| head.is_by(hub, origin)));
-        kept_removals::recall(&config, &mut memory);
         let (may_be_old, was_restored) = (memory.may_be_old, memory.may_have_forgotten);
         let run = getrandom::u64().map_err(StartError::Random)?;
         let settings = rules_settings(&config, run);

@@ -326,7 +326,7 @@ impl RecoveryLog {
 }
 
 /// What was last written under this name, if it is intact.
-pub(crate) fn read_whole<T: DeserializeOwned>(dir: &Path, name: &str) -> io::Result<Option<T>> {
+fn read_whole<T: DeserializeOwned>(dir: &Path, name: &str) -> io::Result<Option<T>> {
     match paired_file::read(&dir.join(name)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         record => decode(&record?),
@@ -353,11 +353,8 @@ pub fn saved_governance(config: &SiteConfig) -> Option<Governance> {
 
 /// Durably replaces [`CONFIGURATION`] or [`LOSSES`].
 pub(crate) fn write_whole(data_dir: &Path, name: &str, value: &impl Serialize) -> io::Result<()> {
-    write_whole_in(&data_dir.join(FOLDER), name, value)
-}
-
-pub(crate) fn write_whole_in(dir: &Path, name: &str, value: &impl Serialize) -> io::Result<()> {
-    paired_file::write(&dir.join(name), &encode(value, bytes_for(value)))
+    let record = encode(value, bytes_for(value));
+    paired_file::write(&data_dir.join(FOLDER).join(name), &record)
 }
 
 #[cfg(test)]

@@ -5,9 +5,12 @@ import os
 import shutil
 import subprocess
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
 
 import harness
-from common import STAY, cli
+from common import STAY, cli, reboot
 from harness import binary, need, now
 
 
@@ -44,6 +47,44 @@ def restore(c, node, backup=None):
     shutil.rmtree(c.dir / node / "data")
     if backup:
         shutil.copytree(backup, c.dir / node / "data")
+
+
+def restore_by_the_runbook(c: harness.Cluster, node: str, backup: Path) -> None:
+    """Keeps the node's audit trail, and puts the backup's beside it."""
+    data = c.dir / node / "data"
+    for path in data.iterdir():
+        if path.is_file():
+            path.unlink()
+        elif path.name not in ("office", "audits"):
+            shutil.rmtree(path)
+    shutil.copytree(backup, data, dirs_exist_ok=True, ignore=shutil.ignore_patterns("office"))
+    if (backup / "office").exists():
+        shutil.copytree(backup / "office", data / "office/restored-1")
+
+
+@contextmanager
+def undone_at_every_node(c: harness.Cluster) -> Iterator[None]:
+    """Backs every node up. Afterwards it reboots them all, and restores them by the runbook."""
+    c.settle()
+    c.kill(*c.nodes)
+    backups = {node: back_up(c, node) for node in c.nodes}
+    c.start(*c.nodes)
+    c.settle()
+    yield
+    c.kill(*c.nodes)
+    reboot(c, *c.nodes)
+    for node, backup in backups.items():
+        restore_by_the_runbook(c, node, backup)
+    c.start(*c.nodes)
+    recover(c)
+    c.settle()
+
+
+def remove_the_last(c: harness.Cluster) -> None:
+    site = c.sites.pop()
+    need(cli("remove", c.dir / "site-1", site, "--yes")[0] == 0, "set-up: not removed")
+    c.until("it has heard", lambda: "was removed" in (c.ask(site, "/v1/status")["trouble"] or ""))
+    c.settle()
 
 
 def snapshot(c, node):

@@ -9,6 +9,7 @@ use rustix::process::Signal;
 use tamsin_ledger::{Backend, Error};
 
 use crate::hubs::{Hubs, back_up, grow, large_entry, restore, stays_unavailable, until};
+use crate::rollback::generations_pass;
 
 #[tokio::test]
 async fn the_first_start_waits_for_every_hub() {
@@ -122,6 +123,25 @@ async fn a_voter_that_merely_has_no_leader_keeps_its_data_and_its_vote() {
     assert_eq!(hubs.etcdctl(&["member", "list"]), members);
     hubs.stop(0).await;
     grow(&hubs, 2, &mut log, "needs that vote", 1).await;
+}
+
+#[tokio::test]
+async fn a_hung_voter_does_not_pass_for_receiving_since_it_last_had_no_leader() {
+    let (mut hubs, mut log) = (Hubs::with_members(3).await, Vec::new());
+    hubs.stop(0).await;
+    hubs.stop(1).await;
+    for _ in 0..2 {
+        assert!(hubs.get(2).touch(0).await.is_err());
+    }
+    hubs.start_all().await;
+    grow(&hubs, 0, &mut log, "since", 5).await;
+    generations_pass(&hubs, 3).await;
+    let frozen = hubs.member(2);
+    hubs.signal_member(2, Signal::STOP);
+    until("its hub acts", async || {
+        hubs.member(2).filter(|&pid| Some(pid) != frozen)
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -1,7 +1,7 @@
 //! Disks that go back in time as under a snapshot, where every file is still the file that it was.
 
 use std::fs;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
@@ -48,9 +48,14 @@ impl Snapshot {
     }
 }
 
+async fn has_voted(hubs: &Hubs, hub: usize) {
+    let stamp = hubs.folder(hub).join("etcd/stamp");
+    until("it has voted", async || stamp.exists().then_some(())).await;
+}
+
 /// Waits until each of the first `count` hubs has stamped its member thrice, and so has saved a new
 /// generation of each other.
-async fn generations_pass(hubs: &Hubs, count: usize) {
+pub async fn generations_pass(hubs: &Hubs, count: usize) {
     for _ in 0..3 {
         for hub in 0..count {
             let stamp = || fs::read(hubs.folder(hub).join("etcd/stamp")).unwrap();
@@ -147,4 +152,44 @@ async fn a_hub_that_only_crashed_keeps_its_member() {
         hubs.all()
             .all(|hub| !hubs.folder(hub).join("etcd.replaced").exists())
     );
+}
+
+/// Hub 2 never votes in the second cluster, so no generation shows that its first member is outdated.
+#[tokio::test]
+async fn members_of_two_clusters_and_an_empty_hub_found_a_third_from_the_longest_archive() {
+    let (mut hubs, mut log) = (Hubs::with_members(3).await, Vec::new());
+    grow(&hubs, 0, &mut log, "in the first", 5).await;
+    hubs.expect_everywhere(&log).await;
+    has_voted(&hubs, 2).await;
+    hubs.stop_all().await;
+    let first_disk = hubs.folder(2).with_extension("first");
+    fs::rename(hubs.folder(2), &first_disk).unwrap();
+    for hub in [0, 1] {
+        fs::remove_dir_all(hubs.folder(hub).join("etcd")).unwrap();
+        hubs.start(hub).await;
+    }
+    let idle = hubs.folder(2).with_extension("sh");
+    fs::write(&idle, "#!/bin/sh\n[ $1 = --help ] || exec sleep 600\n").unwrap();
+    fs::set_permissions(&idle, fs::Permissions::from_mode(0o755)).unwrap();
+    hubs.use_program(&idle);
+    hubs.start(2).await;
+    has_voted(&hubs, 0).await;
+    hubs.stop(2).await;
+    has_voted(&hubs, 1).await;
+    hubs.stop(1).await;
+
+    for hub in [1, 2] {
+        fs::remove_dir_all(hubs.folder(hub)).unwrap();
+    }
+    fs::rename(first_disk, hubs.folder(2)).unwrap();
+    hubs.use_program("etcd".as_ref());
+    hubs.start(2).await;
+    // The hub that is down might still have its member.
+    until("it resumes", async || hubs.member(2)).await;
+    stays_unavailable(&hubs, 0, 5).await;
+    assert!(hubs.folder(0).join("etcd/stamp").exists());
+
+    hubs.start_all().await;
+    grow(&hubs, 1, &mut log, "in the third", 5).await;
+    hubs.expect_everywhere(&log).await;
 }

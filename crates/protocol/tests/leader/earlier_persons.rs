@@ -8,8 +8,7 @@ use crate::links::{ALIAS, UNHELD, add, linked, with_alias};
 use crate::script::*;
 
 /// One call approves two late links. The first erasure completes without waiting for the second's holder.
-fn with_approvals_in_turn() -> Script {
-    let mut past = with_alias();
+pub fn with_approvals_in_turn(mut past: Script) -> Script {
     past.erase();
     past.retrain(HOLDER);
     past.attest(HOLDER);
@@ -45,7 +44,7 @@ fn with_approvals_in_turn() -> Script {
 #[test]
 fn a_recovery_adds_nothing_to_an_erasure_that_completed_ahead_of_the_rest_of_its_call() {
     for is_rest_complete in [true, false] {
-        let mut lost = with_approvals_in_turn();
+        let mut lost = with_approvals_in_turn(with_alias());
         lost.wall_ahead_ms = 60_000;
         if is_rest_complete {
             lost.retrain(BYSTANDER);

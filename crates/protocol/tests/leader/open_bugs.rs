@@ -3,11 +3,13 @@
 
 use tamsin_protocol::*;
 
-use crate::completions::finish;
+use crate::completions::{BOTH, finish};
+use crate::copies::vouch;
 use crate::doubts::started_without_a_site;
+use crate::earlier_persons::with_approvals_in_turn;
 use crate::eras::{restarted, verdict};
 use crate::keepers::{hello_of, is_granted_a_lease, kill};
-use crate::links::{ALIAS, add};
+use crate::links::{ALIAS, UNHELD, add};
 use crate::losses::{holder, resumed_site_misses_its_load};
 use crate::lost_links::{alias_waits, erased_after, linked_in_doubt};
 use crate::resumption::{deserted, running};
@@ -151,4 +153,28 @@ fn a_draft_that_is_too_large_to_judge_sets_no_stranger_aside() {
     };
     assert_eq!(set_aside(3), []);
     assert_eq!(set_aside(63), [], "BUG: a stranger has left the model");
+}
+
+#[test]
+#[should_panic(expected = "BUG")]
+fn a_recovery_adds_no_identifier_to_erasures_that_an_earlier_release_completed_together() {
+    let lost = with_approvals_in_turn(Script::new());
+    let before = lost.status(UNHELD).unwrap();
+    assert_eq!((before.stage, before.identifiers), (Stage::Complete, 2));
+
+    let mut script = Script::started(2, &[], false);
+    for site in BOTH {
+        script.show(lost.memory(site));
+    }
+    for site in BOTH {
+        script.call(site, Call::RestoreRequests(lost.receipts(site)));
+    }
+    script.restore(HOLDER, PATIENT);
+    for site in BOTH {
+        vouch(&mut script, site, &[]);
+    }
+    script.pass(LEASE_MS + 500, &[]);
+    let after = script.status(UNHELD).unwrap().as_reported().into_owned();
+    assert_eq!((after.stage, after.addenda.len()), (Stage::Complete, 0));
+    assert_eq!(after.identifiers, 2, "BUG: the count has changed");
 }

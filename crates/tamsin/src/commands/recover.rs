@@ -54,22 +54,11 @@ pub async fn run(args: Args) -> Result<()> {
             .iter()
             .any(|excused| excused == site.name())
     });
-    let consents = sites.iter().map(|site| async {
-        retry_change(PATIENCE, || {
-            site.send(site.request(Method::POST, "/v1/recovery").json(&recovery))
-        })
-        .await
-        .with_context(|| {
-            format!(
-                "cannot reach {}; start it, or go on --without it",
-                site.name()
-            )
-        })
-    });
+    let consents = sites.iter().map(|site| consent(site, &recovery));
     let (mut reached, mut unreached) = (Vec::new(), Vec::new());
     for (site, consent) in sites.iter().zip(join_all(consents).await) {
         match consent {
-            Ok(_) => reached.push(site),
+            Ok(()) => reached.push(site),
             Err(error) => unreached.push((site, error)),
         }
     }
@@ -104,6 +93,24 @@ pub async fn run(args: Args) -> Result<()> {
             .unwrap_or("This hospital has done its part.")
     );
     Ok(())
+}
+
+async fn consent(site: &Client, recovery: &Recovery) -> Result<()> {
+    let name = site.name();
+    let unreachable = || format!("cannot reach {name}; start it, or go on --without it");
+    // Release d5d8d780 ignores that word. Its status is known by a field that it lacks.
+    if recovery.nothing_restored {
+        let status = retry_change(PATIENCE, || site.get::<serde_json::Value>("/v1/status"));
+        let status = status.await.with_context(unreachable)?;
+        ensure!(
+            status.get("patients_unexplained").is_some(),
+            "{name} runs an earlier release, which would take --nothing-restored for consent to a \
+             recovery; upgrade it, or run this at an upgraded site"
+        );
+    }
+    let send = || site.send(site.request(Method::POST, "/v1/recovery").json(recovery));
+    let sent = retry_change(PATIENCE, send).await;
+    sent.map(drop).with_context(unreachable)
 }
 
 /// Another hospital may have left a site out, so this goes by the ledger and not by the arguments.

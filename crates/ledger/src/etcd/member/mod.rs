@@ -6,7 +6,8 @@
 //!   remember of it (`rollback`);
 //! - remember a later state of it: it was rolled back, and counts as a copy;
 //! - have a quorum that lacks entries of this hub's archive: they were, and it joins them anew;
-//! - have a majority waiting in the `lobby`: no quorum can return, so it waits with them.
+//! - have a majority waiting in the `lobby`, or running members of other `clusters`: no quorum can
+//!   return, so it waits in the lobby too.
 //!
 //! A voter is given up only on evidence that its data is lost or of no use. One that merely has no
 //! leader may be cut off from that leader, and its vote is needed as soon as the leader fails.
@@ -20,6 +21,7 @@
 //! The last case is both the first start and the recovery from a lost majority. They need not be
 //! told apart, because a new cluster takes the ledger over from the longest archive.
 
+mod clusters;
 mod compare;
 mod gate;
 mod generations;
@@ -253,13 +255,14 @@ impl Supervisor {
         loop {
             let start = Instant::now();
             sleep(WATCH_EVERY).await;
-            if self.signals.has_leader.load(Ordering::Relaxed) {
+            let can_resume = self.generations.borrow().is_stamped();
+            // A new member may have voted for only a moment since the last look.
+            if self.signals.has_leader.load(Ordering::Relaxed) || is_new && can_resume {
                 (stuck, is_new, *join_patience) = (Duration::ZERO, false, STUCK_AFTER);
+                // What it saves as a voter must not later pass for catching up.
+                last_saved_at = None;
                 continue;
             }
-            // It may have voted for a moment since the last look.
-            let can_resume = self.generations.borrow().is_stamped();
-            is_new &= !can_resume;
             let seen = self.lobby.look(&self.settings.members).await;
             if !is_new && self.is_majority(&seen, Presence::Waiting) {
                 return Ending::GivenUp(MAJORITY_LOST);
@@ -282,6 +285,9 @@ impl Supervisor {
             };
             // The count only rests meanwhile, or a probe that fails now and then would keep a hung member.
             if can_resume && !is_receiving && quorum.is_none() {
+                if self.is_cluster_abandoned(&seen).await {
+                    return Ending::GivenUp("a majority of the hubs have no member of its cluster");
+                }
                 continue;
             }
             // Time for which the whole hub was paused is not the member's fault.

@@ -88,7 +88,7 @@ impl History {
         };
         let mut notes = core.enrol(welcome.roster.iter().filter_map(was_held));
         if has_unknown_loss {
-            core.memory.has_unknown_loss = true;
+            core.memory.recall(Note::UnknownLoss(true));
             notes.push(Note::UnknownLoss(true));
         }
         core.save(notes);

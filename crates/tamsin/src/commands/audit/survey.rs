@@ -40,6 +40,14 @@ enum Place {
 fn place(is_mirror: bool, path: &str) -> Place {
     let is_trail = |name: &str| matches!(name, "audit-trail.sqlite" | "audit-trail.sqlite-wal");
     let is_set_aside = |name: &str| name.starts_with("damaged-");
+    let is_owner = |name: &str| name.starts_with("written-by-");
+    // Only an unreleased version wrote these beside the trail.
+    let is_membership = |name: &str| {
+        matches!(
+            name,
+            "configuration" | "configuration.spare" | "configuration.new"
+        )
+    };
     let is_recovery_log = |name: &str| {
         let stem = name.strip_suffix(".spare").or(name.strip_suffix(".new"));
         ["heads", "notes", "copies", "configuration", "losses"].contains(&stem.unwrap_or(name))
@@ -47,14 +55,15 @@ fn place(is_mirror: bool, path: &str) -> Place {
     match Vec::from_iter(path.split('/'))[..] {
         ["records" | "office"] => Place::Folder,
         ["lost+found"] => Place::LostAndFound,
-        [name] | ["office", name] if name.starts_with("written-by-") => Place::Mark,
+        [name] | ["office", name] if is_owner(name) => Place::Mark,
         [_, "probe"] | ["records", "give-up-unreadable"] => Place::Mark,
         ["records", _] => Place::Segment,
         ["office", name] if is_trail(name) => Place::Bookkeeping,
-        [
-            "office",
-            "configuration" | "configuration.spare" | "configuration.new",
-        ] => Place::Bookkeeping,
+        ["office", name] if is_membership(name) => Place::Bookkeeping,
+        ["office", folder, name] if is_set_aside(folder) && is_membership(name) => {
+            Place::Bookkeeping
+        }
+        ["office", folder, name] if is_set_aside(folder) && is_owner(name) => Place::Mark,
         ["office", folder] if is_set_aside(folder) => Place::Folder,
         ["office", _, name] if is_trail(name) => Place::Bookkeeping,
         ["workers"] => Place::Folder,
