@@ -615,11 +615,11 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [Whole hours were refused as fine decimals](whole_hours_as_fine_decimals_are_refused.md)
 - [A stay without a subject could not be replaced](stay_without_a_subject_cannot_be_replaced.md)
 - [A joined export that began with its log was refused](joined_export_that_begins_with_its_log_is_refused.md)
-- [Named files of two exports hid their manifests](named_files_of_two_exports_hide_their_manifests.md)
+- [Named files of two exports hid their manifests](named_files_of_two_exports_hide_their_manifests.md) (open)
 - [Named files brought in a folder that was not named](named_files_bring_in_a_folder_that_was_not_named.md)
 - [A narrow increment made an old full export the newest](narrow_increment_makes_an_old_full_export_the_newest.md)
-- [Named files still hid their manifest](named_files_still_hide_their_manifest.md)
-- [A later full export hid a missing deletion](later_full_export_hides_a_missing_deletion.md)
+- [Named files still hid their manifest](named_files_still_hide_their_manifest.md) (open)
+- [A later full export hid a missing deletion](later_full_export_hides_a_missing_deletion.md) (open)
 - [A file that the log listed was missing unnoticed](file_that_the_log_lists_is_missing_unnoticed.md)
 - [A late increment outdated a reinstated stay](late_increment_outdates_a_reinstated_stay.md)
 - [A value that was corrected before a fresh start could not be retracted](value_corrected_before_a_fresh_start_cannot_be_retracted.md)
@@ -628,13 +628,13 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [A load with a standby's id was applied in part](load_with_a_standbys_id_is_applied_in_part.md)
 - [A deletion that followed a later full export refused the series](deletion_that_follows_a_later_full_export_refuses_the_series.md)
 - [An overlapping increment was refused, and the advice removed records](overlapping_increment_by_post_is_refused_and_the_advice_removes_records.md)
-- [A later full export hid the deletion of a whole stay](later_full_export_hides_the_deletion_of_a_whole_stay.md)
+- [A later full export hid the deletion of a whole stay](later_full_export_hides_the_deletion_of_a_whole_stay.md) (open)
 - [A fresh start let the former series undo a correction](fresh_start_lets_the_former_series_undo_a_correction.md)
 - [Named files with a folder of deletions were refused](named_files_with_a_deleted_folder_are_refused.md)
 - [A series of files beside one log was refused](series_of_files_beside_one_log_is_refused.md)
 - [An old file took the time of a newer manifest beside it](old_file_takes_the_time_of_a_newer_manifest_beside_it.md)
 - [A parent folder of full exports was read as one old export](parent_folder_of_full_exports_is_read_as_one_old_export.md)
-- [One late result let a Group's increment pass without its full export](one_late_result_lets_a_groups_increment_pass_without_its_full_export.md)
+- [One late result let a Group's increment pass without its full export](one_late_result_lets_a_groups_increment_pass_without_its_full_export.md) (open)
 - [An erased placeholder refused the nightly table](erased_placeholder_now_refuses_the_nightly_table.md)
 - [A placeholder whose hours descended was loaded in part](placeholder_whose_hours_descend_is_loaded_in_part.md)
 - [A FHIR load with a standby's id was applied in part](fhir_load_with_a_standbys_id_is_applied_in_part.md)
@@ -664,7 +664,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [The console called an edited list the same as the draft](console_calls_an_edited_list_the_same_as_the_draft.md)
 - [A damaged Parquet page was stored despite its checksum](damaged_parquet_page_is_stored_despite_its_checksum.md)
 - [A stay without a subject was stored under whomever the labels named](stay_without_a_subject_is_stored_under_a_stranger.md)
-- [Naming an export's files hid its manifest](named_files_hide_their_manifest.md)
+- [Naming an export's files hid its manifest](named_files_hide_their_manifest.md) (open)
 - [An increment without changes stopped the series](empty_increment_stops_the_series.md)
 - [A retracted visit cut off an open stay for good](cancelled_visit_still_cuts_off_an_open_stay.md)
 - [A cancelled Encounter could not be reinstated](reinstated_encounter_is_refused_for_good.md)

@@ -6,6 +6,6 @@
 
 **The cause.** The missing Observations were counted as soon as the full export was read.
 
-**The fix.** They count only if no later export deletes them, brings them again or withdraws their stay.
+**The fix.** We undid that fix, so its own bug is open again.
 
 **The test.** `test_a_deletion_may_follow_the_full_export_that_lacks_its_result` in `tests/test_fhir_series.py`, which was seen to fail.

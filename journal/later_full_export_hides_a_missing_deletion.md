@@ -6,10 +6,7 @@
 
 **The cause.** The second export was applied as an increment.
 
-**The fix.** The series is partial if a full export lacks Observations of a stay whose others it repeats.
+**It is open.** We refused a series if a full export lacked some Observations of a stay and repeated most. That refused [whole series](deletion_that_follows_a_later_full_export_refuses_the_series.md), and [its advice removed records](overlapping_increment_by_post_is_refused_and_the_advice_removes_records.md), so we undid it.
+A manifest need not quote a `_since` that was sent in the request's body, so only a guess tells a full export from an increment. A further guess, by whether the oldest result is repeated, passed all our cases. We left it out, since each such guess so far has refused some honest job.
 
-**What else was weighed.** Dropping what it lacks could destroy results, since a manifest need not quote a `_since` that was sent in the request's body.
-
-**The cost, and what is left.** Such a series is refused until its earlier exports are left out. An export that lacks more than it repeats is still taken for an increment, and a stay that has lost all its Observations is not noticed.
-
-**The test.** `test_a_later_full_export_shows_that_a_deletion_is_missing` in `tests/test_fhir_series.py`, which was seen to fail.
+**The test.** `test_a_later_full_export_shows_that_a_deletion_is_missing` in `tests/test_fhir_series.py`, which is expected to fail.

@@ -6,8 +6,6 @@
 
 **The cause.** Missing Observations counted only in stays of which the later export repeated some.
 
-**The fix.** They also count if that export has the stay's Patient, quotes its parameters, and repeats at least as many results as it lacks.
+**It is open.** Counting them in every stay whose Patient the later export has passed this case. It went when we undid [the whole rule](later_full_export_hides_a_missing_deletion.md).
 
-**What is left.** An export without the Patient may be of a Group that the patient has left, and one without parameters may be an increment. Neither shows a deletion.
-
-**The test.** `test_a_later_full_export_shows_that_a_whole_stay_is_gone` in `tests/test_fhir_series.py`, which was seen to fail.
+**The test.** `test_a_later_full_export_shows_that_a_whole_stay_is_gone` in `tests/test_fhir_series.py`, which is expected to fail.

@@ -6,6 +6,6 @@
 
 **The cause.** [Our fix for named files](named_files_hide_their_manifest.md) read their whole folder.
 
-**The fix.** Only those files and their manifest are read.
+**The fix.** Only those files are read.
 
-**The test.** `test_named_files_bring_their_manifests_and_nothing_else` in `tests/test_fhir_series.py`. It failed before the fix.
+**The test.** `test_named_files_bring_no_other_folder` in `tests/test_fhir_series.py`. It failed before the fix.

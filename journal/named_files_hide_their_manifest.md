@@ -6,8 +6,6 @@
 
 **The cause.** Each named file was an export by itself, so the manifest beside them was never read.
 
-**The fix.** If the named files are all the resources of a folder that has one manifest, that folder is loaded.
+**It is open.** We joined named files to the manifest beside them, and [had to undo that](named_files_still_hide_their_manifest.md).
 
-**What else was weighed.** Refusing such a call would have stopped jobs whose exports are whole.
-
-**The test.** `test_a_manifest_counts_if_all_the_files_beside_it_are_named` in `tests/test_fhir_series.py`. It failed before the fix.
+**The test.** `test_a_manifest_counts_if_all_the_files_beside_it_are_named` in `tests/test_fhir_series.py`, which is expected to fail.

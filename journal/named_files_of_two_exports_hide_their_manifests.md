@@ -6,6 +6,6 @@
 
 **The cause.** [Our fix for named files](named_files_hide_their_manifest.md) knew only one folder.
 
-**The fix.** Files are grouped by their folders.
+**It is open.** We joined named files to the manifest beside them, and [had to undo that](named_files_still_hide_their_manifest.md).
 
-**The test.** `test_named_files_bring_their_manifests_and_nothing_else` in `tests/test_fhir_series.py`. It failed before the fix.
+**The test.** `test_named_files_bring_their_manifests_and_nothing_else` in `tests/test_fhir_series.py`, which is expected to fail.

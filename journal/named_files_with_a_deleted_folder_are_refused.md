@@ -6,6 +6,6 @@
 
 **The cause.** Only the files right beside a manifest were joined to it.
 
-**The fix.** Named files in `deleted/`, `error/` and `errors/` belong to the export above them.
+**The fix.** We undid [the reading of manifests and logs that nobody named](named_files_still_hide_their_manifest.md). Each named file is an export again, as at d5d8d780.
 
 **The test.** `test_named_files_include_those_in_the_folder_of_deletions` in `tests/test_fhir_series.py`, which was seen to fail.

@@ -6,6 +6,6 @@
 
 **The cause.** Any named file got the manifest beside it, whose time overrides `--as-of`.
 
-**The fix.** [An export in one file](series_of_files_beside_one_log_is_refused.md) gets no manifest that may be another's. For other files, `--fhir-replace` is refused if the manifest is newer than `--as-of` and the folder has results that are not named.
+**The fix.** We undid [the reading of manifests and logs that nobody named](named_files_still_hide_their_manifest.md). Each named file is an export again, as at d5d8d780.
 
 **The test.** `test_old_files_do_not_take_the_time_of_a_newer_manifest` in `tests/test_fhir_series.py`, which was seen to fail.

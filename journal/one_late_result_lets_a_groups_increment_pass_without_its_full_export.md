@@ -6,6 +6,6 @@
 
 **The cause.** Any result from before `_since` counted as the stay's beginning.
 
-**The fix.** A first result does not count if it is over an hour after the start, and nearer to `_since` than to the start.
+**It is open.** We tried to ignore a first result that is nearer to `_since` than to the start. That passed this case, but would refuse a whole stay whose first result is late, so we left it out.
 
-**The test.** `test_a_result_from_just_before_since_is_not_a_stays_beginning` in `tests/test_fhir_series.py`, which was seen to fail.
+**The test.** `test_a_result_from_just_before_since_is_not_a_stays_beginning` in `tests/test_fhir_series.py`, which is expected to fail.

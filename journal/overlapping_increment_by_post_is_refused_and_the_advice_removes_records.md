@@ -6,8 +6,6 @@
 
 **The cause.** Only the share of repeated results told a full export from an increment.
 
-**The fix.** An export whose request quotes no parameter is an increment if it lacks the oldest result of the stays that it repeats. The refusal now first says what to do with an increment.
-
-**What is left.** A true full export without parameters looks the same if that oldest result was deleted and no increment says so. Naming the increments removes it.
+**The fix.** We undid that fix, so its own bug is open again.
 
 **The test.** `test_an_increment_without_a_quoted_since_may_repeat_most_results` in `tests/test_fhir_series.py`, which was seen to fail.

@@ -27,13 +27,13 @@ Seven further leads were tried, all but the one about `HDR1001` on real processe
 |---|---|
 | `HDR1001` and `TRL1002` pass as patients beside `MRN4821`. | [Fixed](further_headers_and_trailers_count_as_patients.md). |
 | Increments that are named by their parent folder are refused. | [Fixed](series_in_one_folder_is_refused.md). |
-| Named files with only a log, or with several manifests, lose their time. | [Fixed](named_files_still_hide_their_manifest.md). |
+| Named files with only a log, or with several manifests, lose their time. | [**Open**](named_files_still_hide_their_manifest.md) again. |
 | Unchanged labels are refused after a stay's start has moved back. | [Fixed](unchanged_labels_are_refused_after_a_start_has_moved_back.md). |
 | `tamsin erase` warns of an earlier try although the site was down. | [Fixed](erase_warns_of_a_try_that_made_no_connection.md). |
 | `--fhir-replace` refuses the newest of separate exports of results. | [**Open.**](replacement_refuses_separate_exports_of_results.md) |
 | An unrelated later Encounter without an end makes an open stay lose its later results that name no Encounter. | True, and kept as the guide states it. Those results may be the other Encounter's, and that may be an erased stay. The load counts them, and keeps those that name the stay. |
 
-A test of those fixes found 19 more bugs, seven of them new with the fixes. Five are open: [an hour that was emptied before a fresh start](hour_emptied_before_a_fresh_start_refuses_the_new_series.md), [old labels](replaced_labels_return_with_a_moved_start.md) and [unchanged ones](start_that_moves_back_by_minutes_refuses_unchanged_labels.md) after a start has moved,
+A test of those fixes found 19 more bugs, seven of them new with the fixes. We undid the fixes for [named files](named_files_still_hide_their_manifest.md) and for [a later full export](later_full_export_hides_a_missing_deletion.md). These are open too: [a Group's increment with one late result](one_late_result_lets_a_groups_increment_pass_without_its_full_export.md), [an hour that was emptied before a fresh start](hour_emptied_before_a_fresh_start_refuses_the_new_series.md), [old labels](replaced_labels_return_with_a_moved_start.md) and [unchanged ones](start_that_moves_back_by_minutes_refuses_unchanged_labels.md) after a start has moved,
 and false alarms after [a removal with another date](resent_removal_with_another_date_keeps_the_alarm_for_good.md) or [a retraction that came first](retraction_that_came_first_keeps_the_alarm_after_its_series_is_sent_again.md).
 
 ## Files as people save them

@@ -25,7 +25,6 @@ use crate::skip::{Skip, Skipped};
 use crate::sorting::Sorting;
 use crate::stay::{Placement, StayPeriod};
 use crate::subject::{Judge, Subject};
-use crate::vanished::FullExport;
 use crate::version::Version;
 
 /// Records filed under the wrong patient would outlive that patient's erasure.
@@ -109,9 +108,9 @@ pub fn read_export(
     let mut newest = (Vec::new(), LeftOut::default());
     let (mut gaps, mut begins_with_increment) = (Vec::new(), false);
     let (mut coverage, mut are_subsets) = (Coverage::default(), Vec::new());
-    let (mut export_times, mut vanished) = (Vec::new(), Vec::new());
+    let mut export_times = Vec::new();
     for (number, files) in oldest_first(exports)?.into_iter().enumerate() {
-        let (mut download, known) = (Download::default(), server.observations.len());
+        let mut download = Download::default();
         for path in files {
             let shared: Arc<Path> = path.as_path().into();
             let parse = |text: &str, line| {
@@ -136,17 +135,6 @@ pub fn read_export(
         newest = identities(&server.patients, naming);
         let sorting = Sorting::new(&server, &labels, judge(&server, &newest.0, naming));
         add_export(&server, &labels, &sorting, &mut pasts);
-        if let Some(request) = download
-            .request()
-            .filter(|_| coverage.repeats(number, number))
-        {
-            let full = FullExport {
-                number,
-                request,
-                known,
-            };
-            vanished.push(full.lacks(&server, &labels, &sorting, &coverage));
-        }
     }
     gaps.extend(coverage.holes());
 
@@ -193,8 +181,6 @@ pub fn read_export(
     let confirmed = check_subjects(&server, &labels, &judge, &mut export)?;
     let sorting = Sorting::new(&server, &labels, judge);
     check_observations(&server, &sorting, &mut export)?;
-    let unexplained = vanished.iter().filter_map(|it| it.gap(&server, &sorting));
-    export.gaps.extend(unexplained);
     let (mut headless, mut unconfirmed) = (Vec::new(), Vec::new());
     let mut beginnings = Vec::new();
     for (index, (stay, mut past)) in labels.stays.iter().zip(pasts).enumerate() {

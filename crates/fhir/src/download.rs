@@ -240,14 +240,9 @@ impl Download {
         BTreeSet::from_iter(self.requests().map(since)).len() > 1
     }
 
-    /// Whether it lists a file of this type. The files of an export that is ordered by patient have none.
-    pub fn lists(&self, kind: Option<&str>) -> bool {
-        let mut listed = self
-            .manifests
-            .iter()
-            .flat_map(|(_, manifest)| manifest.files());
-        let mut logged = self.logs.values().flat_map(Log::files);
-        listed.any(|(own, _)| own == kind) || logged.any(|(own, ..)| own == kind)
+    /// Whether its logs say that every file arrived.
+    pub fn is_finished(&self) -> bool {
+        self.logs.values().all(|log| log.files_lacking(0) == 0)
     }
 
     /// Whether one request was made at two times.
@@ -441,11 +436,7 @@ impl Download {
             if self.manifests.is_empty() {
                 gaps.extend(self.gaps_in_files(path, log.files()));
             }
-            let unfinished = log.begun.difference(&log.settled).count();
-            let missing = log
-                .files_listed
-                .saturating_sub(log.settled.len().max(data_files));
-            if let lacking @ 1.. = unfinished.max(missing) {
+            if let lacking @ 1.. = log.files_lacking(data_files) {
                 gaps.push(format!(
                     "{} says that {lacking} files were not downloaded whole",
                     path.display()
@@ -574,6 +565,13 @@ impl LogDetail {
 }
 
 impl Log {
+    /// How many files did not arrive whole, given that so many `data_files` are there.
+    fn files_lacking(&self, data_files: usize) -> usize {
+        let unfinished = self.begun.difference(&self.settled).count();
+        let arrived = self.settled.len().max(data_files);
+        unfinished.max(self.files_listed.saturating_sub(arrived))
+    }
+
     /// The files that were downloaded whole, and whose type is known.
     fn files(&self) -> impl Iterator<Item = NamedFile<'_>> {
         self.counts.iter().filter_map(|(url, &count)| {

@@ -81,8 +81,6 @@ pub(crate) struct Coverage {
     strand_of: HashMap<usize, usize>,
     /// The `_since` of the first export, unless a full export has followed it.
     from: Option<String>,
-    /// The numbers of the exports whose requests have no `_since`.
-    full: BTreeSet<usize>,
 }
 
 /// The exports of one selection.
@@ -131,7 +129,6 @@ impl Coverage {
         let selection = stated.or(first.clone()).unwrap_or_default();
         let since = request.and_then(|(_, request)| parameter(request, "_since").next());
         let is_full = request.is_some() && since.is_none();
-        self.full.extend(is_full.then_some(number));
         if first.is_none_or(|first| is_full && (selection.is_empty() || selection == first)) {
             self.from.clone_from(&since);
         }
@@ -230,24 +227,13 @@ impl Coverage {
             let (mut new, continued): (Vec<_>, Vec<_>) =
                 under_way.partition(|stay| is_own(&stay.first_export));
             new.retain(|stay| {
-                // A result from shortly before `_since` may have been charted after it, and is no beginning.
-                let unobserved = stay.first_result.since(stay.start);
-                let is_late = unobserved > REGISTRATION.max(since.since(stay.first_result));
-                since.since(stay.start) >= REGISTRATION
-                    && (is_late || !stay.first_result.precedes(since))
+                since.since(stay.start) >= REGISTRATION && !stay.first_result.precedes(since)
             });
             if new.len() > continued.len() {
                 lines.extend(new.iter().map(|stay| stay.line));
             }
         }
         lines
-    }
-
-    /// Whether the export with this `number` was asked for everything that the `earlier` one has.
-    pub fn repeats(&self, number: usize, earlier: usize) -> bool {
-        let selection = |export| Some(&self.strands[*self.strand_of.get(&export)?].selection);
-        let selections = selection(number).zip(selection(earlier));
-        self.full.contains(&number) && selections.is_some_and(|(own, other)| own.includes(other))
     }
 
     /// Whether the series is known to lack the full export.

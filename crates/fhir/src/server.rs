@@ -190,13 +190,6 @@ impl<'a> Server<'a> {
             .min_by_key(|&(version, _)| (version.export, &version.path, version.line))
     }
 
-    /// The indexes of those of the first `count` Observations that have an id, and are in force.
-    pub fn identified(&self, count: usize) -> impl Iterator<Item = usize> {
-        let indexes = self.observation_ids.values().copied();
-        indexes
-            .filter(move |&index| index < count && !self.observations[index].version.is_withdrawn)
-    }
-
     pub fn skip(&mut self, reason: Skip) {
         *self.skipped.entry(reason).or_default() += 1;
     }
