@@ -3,12 +3,17 @@
 
 With `control`, the Encounter is `entered-in-error` with its period."""
 
-from common import *
+import shutil
+import sys
+
 from fhir_series import deletion, export, load, since
 from fhir_stay import stay
+from harness import Cluster, need, run
+
+CONTROL = "control" in sys.argv
 
 
-def check():
+def check() -> str:
     c = Cluster(1)
     full = export(c, "full", 2, "$export", stay("anna") + stay("bob"))
     monday = export(
@@ -26,11 +31,7 @@ def check():
     c.until("the loss is noticed", lambda: c.total("records_missing"))
     need(load(c, full, monday)[:2] == (0, 1), "the resend did not load")
     c.settle()
-    time.sleep(2)
-    need(
-        not c.total("records_missing"),
-        "BUG: the whole series was sent again, and `records_missing` stays true",
-    )
+    c.until("the alarm ends", lambda: not c.total("records_missing"))
     return "ok"
 
 

@@ -11,12 +11,16 @@ Right: a dated replacement restarts the count of an empty cell too.
 
 d5d8d780 has it too. With `control`, the former series goes on instead."""
 
-from common import *
+import sys
+
 from fhir_series import deletion, export, load, pulse, since
 from fhir_stay import stay
+from harness import Cluster, need, run
+
+CONTROL = "control" in sys.argv
 
 
-def check():
+def check() -> str:
     c = Cluster(1)
     both, wrong = stay("anna") + stay("bob"), pulse("anna", 1.5, 180)
     series = [

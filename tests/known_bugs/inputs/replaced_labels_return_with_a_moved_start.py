@@ -9,12 +9,16 @@ and those have a former onset.
 
 d5d8d780 has it too. With `control`, the start does not move."""
 
-from common import *
+import sys
+
 from fhir_series import export, load, person, pulse, since
 from fhir_stay import at
+from harness import Cluster, need, run
+
+CONTROL = "control" in sys.argv
 
 
-def check():
+def check() -> str:
     c = Cluster(1)
     full = export(
         c,

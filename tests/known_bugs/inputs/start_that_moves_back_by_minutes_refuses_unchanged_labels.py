@@ -9,12 +9,16 @@ Right: take the stay, as when the start moves by two hours, which is the `contro
 
 d5d8d780 has it too."""
 
-from common import *
+import sys
+
 from fhir_series import export, load, person, pulse, since
 from fhir_stay import at
+from harness import Cluster, need, run
+
+CONTROL = "control" in sys.argv
 
 
-def check():
+def check() -> str:
     c = Cluster(1)
     series = [
         export(

@@ -9,10 +9,16 @@ Right: the alarm ends once the confirmed date has been stated.
 
 d5d8d780 has it too. With `control`, the removal has the first date."""
 
-from common import *
+import shutil
+import sys
+import time
+
+from harness import Cluster, need, run
+
+CONTROL = "control" in sys.argv
 
 
-def check():
+def check() -> str:
     c = Cluster(1)
     send = lambda route, row: c.ask(
         "site-1",

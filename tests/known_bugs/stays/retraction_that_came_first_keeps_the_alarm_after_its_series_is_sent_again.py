@@ -11,12 +11,18 @@ Right: the alarm ends, as it does with `control`, where the first night's load i
 
 d5d8d780 has it too."""
 
-from common import *
+import shutil
+import sys
+import time
+
 from fhir_series import export, load, person, pulse, since
 from fhir_stay import stay
+from harness import Cluster, need, run
+
+CONTROL = "control" in sys.argv
 
 
-def check():
+def check() -> str:
     c = Cluster(1)
     who, visit = person("anna")
     first = (
