@@ -8,6 +8,6 @@
 
 **The fix.** Only the site counts. Before it refuses, it asks the ledger whether that patient is erased.
 
-**What is left.** Rows of stays that were erased one by one still count. Leave them out of such a table.
+**What is left.** Rows of stays that were erased one by one still count, which has an expected failure. Leave them out of such a table.
 
-**The test.** The last test of `tests/test_placeholder_ids.py`, which was seen to fail.
+**The test.** `test_an_erased_placeholder_keeps_nobody_else_out` in `tests/test_placeholder_ids.py`, which was seen to fail.

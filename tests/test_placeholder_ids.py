@@ -59,3 +59,21 @@ def test_an_erased_placeholder_keeps_nobody_else_out(
     (tmp_path / "icu.csv").write_text(f"patient_id,encounter_id,hour,HR,SepsisLabel\n{rows}anna,1,1,80,0\n")
     tamsin("load", net.folder / "site-1", tmp_path / "icu.csv", "--accept-implausible")
     assert net.persist("site-1", "/v1/status")["records"] == 1
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="is no placeholder"),
+    reason="an open bug; see the README's known issues",
+)
+def test_an_erased_stay_does_not_count_towards_the_limit(
+    federation: Callable[..., Federation], tmp_path: Path
+) -> None:
+    net = federation(1).start()
+    (tmp_path / "first.csv").write_text("patient_id,encounter_id,hour,HR,SepsisLabel\nTEMP,v0,0,80,0\n")
+    tamsin("load", net.folder / "site-1", tmp_path / "first.csv")
+    Client.from_cluster(net.folder).erase_stays([("TEMP", "v0")])
+    rows = "".join(f"TEMP,v{n // 5000},{n % 5000},80,0\n" for n in range(250_001))
+    (tmp_path / "icu.csv").write_text(f"patient_id,encounter_id,hour,HR,SepsisLabel\n{rows}")
+    tamsin("load", net.folder / "site-1", tmp_path / "icu.csv", "--accept-implausible")
+    assert net.persist("site-1", "/v1/status")["records"] == 245_001
