@@ -46,6 +46,11 @@ impl Writer {
             return Ok(Vec::new());
         }
         folders.ensure_same()?;
+        let length_bytes = frames.iter().map(|frame| frame.length_bytes() as u64).sum();
+        self.active = folders.segment_from_reserves(length_bytes).or(self.active);
+        if self.active.is_none() {
+            folders.top_up_reserves();
+        }
         let id = self
             .active
             .take()

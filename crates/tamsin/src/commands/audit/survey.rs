@@ -48,7 +48,7 @@ fn place(is_mirror: bool, path: &str) -> Place {
         ["records" | "office"] => Place::Folder,
         ["lost+found"] => Place::LostAndFound,
         [name] | ["office", name] if name.starts_with("written-by-") => Place::Mark,
-        [_, "probe"] | ["records", "give-up-unreadable"] => Place::Mark,
+        [_, "probe"] | ["records-reserve"] | ["records", "give-up-unreadable"] => Place::Mark,
         ["records", _] => Place::Segment,
         ["office", name] if is_trail(name) => Place::Bookkeeping,
         ["office", folder] if is_set_aside(folder) => Place::Folder,
