@@ -418,3 +418,17 @@ def test_an_increment_whose_manifest_quotes_no_since_lacks_nothing(hospital: Hos
     first = hospital.export(3, "$export", [*BOTH, pulse("anna", 1, 90), pulse("anna", 2, 95)])
     overlapping = hospital.export(4, "$export", [pulse("anna", 2, 95), pulse("anna", 3, 99)])
     assert hospital.load(first, overlapping) == (0, 5)
+
+
+def test_a_standbys_patient_refuses_a_series_before_any_stay_is_stored(hospital: Hospital) -> None:
+    rows = [
+        f"{who},1,{hour},{70 + (n + hour) % 30},{int(n % 12 == 0 and hour > 20)}\n"
+        for n, who in enumerate(["bob", *(f"own-{n}" for n in range(239))])
+        for hour in range(1, 31)
+    ]
+    (own := hospital.folder / "own.csv").write_text("patient_id,encounter_id,hour,HR,SepsisLabel\n" + "".join(rows))
+    subprocess.run([TAMSIN, "standby", "install", hospital.net.folder, own], check=True)
+    # Stays of different times travel apart, and the newest goes first.
+    older = hospital.export(1, "Group/a/$export", stay("bob"))
+    newer = hospital.export(2, "Group/b/$export", stay("anna"))
+    assert hospital.load(older, newer) == (1, 0)

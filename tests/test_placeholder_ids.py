@@ -25,3 +25,27 @@ def test_a_placeholder_refuses_a_table_before_any_piece_is_stored(
     with pytest.raises(TamsinError, match="is no placeholder"):
         Client.from_cluster(net.folder).load(table)
     assert net.persist("site-1", "/v1/status")["records"] == 0
+
+
+@pytest.mark.parametrize("stored", [0, 249_900])
+def test_the_command_counts_stored_records_and_scattered_hours_before_it_stores_any(
+    federation: Callable[..., Federation], tmp_path: Path, stored: int
+) -> None:
+    net = federation(1).start()
+
+    def load(first: str, numbers: range) -> None:
+        # The command begins a second request at the first date. The hours of each stay run backwards.
+        ids = ["TEMP", "site-1|TEMP"]
+        rows = (f"{ids[n % 2]},v{n // 100},{100 - n % 100},80,0,2026-01-01\n" for n in numbers)
+        header = "patient_id,encounter_id,hour,HR,SepsisLabel,admission_date\n"
+        (tmp_path / "icu.csv").write_text(header + first + "".join(rows))
+        tamsin("load", net.folder / "site-1", tmp_path / "icu.csv", "--accept-implausible")
+
+    if stored:
+        load("", range(stored))
+    with pytest.raises(AssertionError, match=r"nothing was loaded: .* is no placeholder"):
+        load("anna,1,1,80,0,\n", range(stored, 250_001))
+    assert net.persist("site-1", "/v1/status")["records"] == stored
+    # Hours that are sent again do not count.
+    load("anna,1,1,80,0,\n", range(max(stored - 500, 0), 250_000))
+    assert net.persist("site-1", "/v1/status")["records"] == 250_001

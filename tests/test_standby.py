@@ -73,3 +73,33 @@ def test_a_site_loads_no_patient_of_its_standby_even_while_that_cannot_be_read(
     tamsin("standby", "remove", net.folder)
     eventually(lambda: "standby.json is damaged" not in net.call("site-1", "/v1/status").text)
     net.load("site-1", ["own-5"])
+
+
+def test_a_standbys_stay_under_another_id_refuses_a_table_before_any_piece_is_stored(
+    federation: Callable[..., Federation], tmp_path: Path
+) -> None:
+    net = federation(1).start()
+    panel = "O2Sat,SBP,MAP,DBP,Resp,pH,Glucose,Lactate,WBC,Platelets"
+    header = f"patient_id,encounter_id,hour,HR,Temp,{panel},SepsisLabel,admission_date\n"
+
+    def stay(patient: str, n: int, date: str = "") -> str:
+        """Only its ninth hour has enough values for the stay to be recognised."""
+        results = {9: f"97,120,85,70,18,7.4,110,1.2,9,{100 + n}"}
+        return "".join(
+            f"{patient},1,{hour},{70 + (n + hour) % 30},37,{results.get(hour, ',' * 9)},"
+            f"{int(n % 12 == 0 and hour > 20)},{date}\n"
+            for hour in range(1, 31)
+        )
+
+    def load(n: int) -> None:
+        # The command begins a second request at the first date.
+        (tmp_path / "icu.csv").write_text(header + stay("anna", 300) + stay("bob", n, "2026-01-01"))
+        tamsin("load", net.folder / "site-1", tmp_path / "icu.csv")
+
+    (tmp_path / "own.csv").write_text(header + "".join(stay(f"own-{n}", n) for n in range(240)))
+    tamsin("standby", "install", net.folder, tmp_path / "own.csv")
+    with pytest.raises(AssertionError, match=r"nothing was loaded: record 31 .* standby"):
+        load(5)
+    assert net.persist("site-1", "/v1/status")["records"] == 0
+    load(301)
+    assert net.persist("site-1", "/v1/status")["records"] == 60

@@ -194,14 +194,15 @@ impl Client {
     }
 
     /// Fails as [`Self::load_as_of`] would for this piece of a table, but stores nothing.
-    pub async fn check_load(&self, format: Format, body: Bytes) -> Result<(), Error> {
+    /// The result is false if the site did not say that it had only checked.
+    pub async fn check_load(&self, format: Format, body: Bytes) -> Result<bool, Error> {
         let request = self.request(
             Method::POST,
             "/v1/records?check_only=true&accept_implausible=true",
         );
-        self.send(request.header(CONTENT_TYPE, format.media_type()).body(body))
-            .await
-            .map(drop)
+        let request = request.header(CONTENT_TYPE, format.media_type()).body(body);
+        let (status, _) = self.exchange(request).await?;
+        Ok(status == StatusCode::NO_CONTENT)
     }
 
     /// Vouches for the records only if the site asks for that. An earlier release would refuse the parameter.

@@ -134,6 +134,7 @@ pub fn read_file(path: &Path, schema: impl Into<Schema>) -> Result<Batch, Error>
 
 /// Finds whatever a site would refuse in `files`, were they one request, and otherwise takes their
 /// census. `identify` gives the one spelling of a record's patient, or the rule that the id breaks.
+/// `note` is handed each record once, with that spelling.
 ///
 /// It keeps a few bytes for each stay, and for each row only of those stays whose hours are out of
 /// order.
@@ -141,6 +142,7 @@ pub fn check_files<'a>(
     files: &'a [PathBuf],
     columns: &Columns,
     mut identify: impl FnMut(Record) -> Result<String, String>,
+    mut note: impl FnMut(&str, Record),
     progress: impl Fn(u64),
 ) -> Result<Census, (&'a Path, Error)> {
     if let Some(copy) = first_copy(files) {
@@ -149,11 +151,12 @@ pub fn check_files<'a>(
     let schema = columns.schema(Labels::Required);
     let hasher = RandomState::new();
     let (mut last_id, mut patient) = (String::new(), String::new());
-    let mut stay_of = |row, record: Record| {
+    let mut stay_of = |row, record: Record, note: &mut dyn FnMut(&str, Record)| {
         if record.patient != last_id {
             patient = identify(record).map_err(|rule| Error::Patient { row, rule })?;
             record.patient.clone_into(&mut last_id);
         }
+        note(&patient, record);
         let patient = hasher.hash_one(&patient);
         Ok::<_, Error>((patient, hasher.hash_one((patient, record.encounter))))
     };
@@ -162,7 +165,7 @@ pub fn check_files<'a>(
     let (mut latest_hours, mut records) = (HashMap::new(), HashMap::new());
     scan_each(files, &schema, |row, record| {
         census.push(record);
-        let (patient, stay) = stay_of(row, record)?;
+        let (patient, stay) = stay_of(row, record, &mut note)?;
         // Only hours past all earlier ones count, so that no repeated row does.
         let latest = latest_hours.entry(stay).or_insert(None);
         let records = records.entry(patient).or_insert(0);
@@ -197,7 +200,7 @@ pub fn check_files<'a>(
     if !disordered.is_empty() {
         let mut contents = HashMap::new();
         scan_each(files, &schema, |row, record| {
-            let (_, stay) = stay_of(row, record)?;
+            let (_, stay) = stay_of(row, record, &mut |_, _| ())?;
             let content = hasher.hash_one((record.row.values.map(f32::to_bits), record.row.label));
             let earlier = disordered
                 .contains(&stay)

@@ -82,6 +82,7 @@ fn two_files_may_not_give_one_stay_two_dates() {
         &files,
         &Columns::default(),
         |it| Ok(it.patient.into()),
+        |_, _| (),
         |_| (),
     );
     let (file, error) = checked.err().unwrap();

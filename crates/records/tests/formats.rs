@@ -290,6 +290,7 @@ fn files_are_checked_as_if_they_were_one_request() {
             &files,
             &Columns::default(),
             |it| Ok(it.patient.into()),
+            |_, _| (),
             |_| (),
         )
         .map(|census| census.rows)

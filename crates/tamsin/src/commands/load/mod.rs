@@ -7,6 +7,7 @@ mod fhir;
 mod ids;
 mod overview;
 mod patients;
+mod rehearsal;
 mod remarks;
 mod stays;
 
@@ -27,6 +28,7 @@ use tokio::runtime::Runtime;
 
 use self::ids::{IdRules, fix_forms};
 use self::patients::Patients;
+use self::rehearsal::Rehearsal;
 use self::remarks::Remarks;
 use crate::exit::Exit;
 use crate::progress;
@@ -98,6 +100,9 @@ pub fn run(args: Args) -> Result<()> {
             args.as_of,
         );
         let (export, settled) = runtime.block_on(import).context("no record was loaded")?;
+        Rehearsal::new(&site, site.columns(), &runtime)?
+            .run_on_stays(&export.stays)
+            .context("no record was loaded")?;
         let options = StaysOptions {
             // The export was judged as a whole.
             accept_implausible: true,
@@ -132,11 +137,9 @@ pub fn run(args: Args) -> Result<()> {
                 false => names[place],
             };
             let mut patients = Patients::default();
-            let identify = |record: Record| {
-                patients.note(record);
-                rules.identify(record.patient, bare)
-            };
-            check_files(files, columns, identify, |rows| bar.inc(rows))
+            let identify = |record: Record| rules.identify(record.patient, bare);
+            let note = |identity: &str, record: Record| patients.note(identity, record);
+            check_files(files, columns, identify, note, |rows| bar.inc(rows))
                 .map(|census| ((names[place], census), patients))
                 .map_err(|(file, error)| anyhow!("{}: {error}", file.display()))
         };
@@ -176,9 +179,17 @@ pub fn run(args: Args) -> Result<()> {
             check_all(&known)?;
         }
     }
-    let check = |(site, patients): (_, Patients)| runtime.block_on(patients.check(site, columns));
+    let check = |((site, files), patients): ((_, &Vec<PathBuf>), Patients)| {
+        let schema = columns.schema(Labels::Required);
+        Rehearsal::new(site, columns, &runtime)?.run(&patients, |sink| {
+            files
+                .iter()
+                .try_for_each(|file| scan(file, &schema, &mut *sink))
+        })
+    };
     sites
         .par_iter()
+        .zip(&shares)
         .zip(patients)
         .try_for_each(check)
         .context("nothing was loaded")?;

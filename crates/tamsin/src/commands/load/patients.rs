@@ -1,61 +1,73 @@
-//! Has a site judge every patient of a load before it is sent any record to store.
+//! What a load has of each patient, without the values of any record but the first.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
+use std::ops::RangeInclusive;
 
-use anyhow::{Result, bail};
-use bytes::Bytes;
-use tamsin_client::{Client, Error, retry};
-use tamsin_records::{Columns, CsvWriter, Format, Record, Row};
+use tamsin_records::{Record, Row};
 
-use crate::target::PATIENCE;
-
-const REQUEST_PATIENTS: usize = 10_000;
-
-/// Each patient's first record, with the patient's place in the files.
+/// The patients in the order of their first records. One whose id has two spellings is here twice.
 #[derive(Default)]
-pub struct Patients(HashMap<String, (usize, String, Row)>);
+pub struct Patients {
+    pub all: Vec<Patient>,
+    /// For each spelling, an index into `all`.
+    places: HashMap<String, usize>,
+}
+
+pub struct Patient {
+    /// As the records spell it.
+    pub id: String,
+    /// What all spellings of that id have in common.
+    pub identity: String,
+    /// A repeated row counts each time.
+    pub rows: u64,
+    first: (String, Row),
+    /// The hours of each encounter.
+    stays: HashMap<String, Vec<RangeInclusive<u32>>>,
+}
 
 impl Patients {
-    pub fn note(&mut self, record: Record) {
-        if !self.0.contains_key(record.patient) {
-            let first = (
-                self.0.len() + 1,
-                record.encounter.into(),
-                record.row.to_owned(),
-            );
-            self.0.insert(record.patient.into(), first);
+    pub fn note(&mut self, identity: &str, record: Record) {
+        let place = self.places.get(record.patient).copied();
+        let place = place.unwrap_or_else(|| {
+            self.places.insert(record.patient.into(), self.all.len());
+            self.all.push(Patient {
+                id: record.patient.into(),
+                identity: identity.into(),
+                rows: 0,
+                first: (record.encounter.into(), *record.row),
+                stays: HashMap::new(),
+            });
+            self.all.len() - 1
+        });
+        self.all[place].note(record.encounter, record.row.hour);
+    }
+}
+
+impl Patient {
+    fn note(&mut self, encounter: &str, hour: u32) {
+        self.rows += 1;
+        let Some(runs) = self.stays.get_mut(encounter) else {
+            self.stays.insert(encounter.into(), vec![hour..=hour]);
+            return;
+        };
+        let continued = runs.pop_if(|run| run.end().checked_add(1) == Some(hour));
+        runs.push(continued.map_or(hour, |run| *run.start())..=hour);
+    }
+
+    pub fn first_record(&self) -> Record<'_> {
+        Record {
+            patient: &self.id,
+            encounter: &self.first.0,
+            admitted: None,
+            row: &self.first.1,
         }
     }
 
-    /// Fails if `site` would refuse one of the ids. Any other refusal is left for the load to meet, since
-    /// a site of the previous release refuses the check itself.
-    pub async fn check(&self, site: &Client, columns: &Columns) -> Result<()> {
-        for some in Vec::from_iter(&self.0).chunks(REQUEST_PATIENTS) {
-            let mut body = CsvWriter::new(Vec::new(), columns, false)?;
-            for (patient, (_, encounter, row)) in some {
-                body.write(Record {
-                    patient,
-                    encounter,
-                    admitted: None,
-                    row,
-                })?;
-            }
-            let body = Bytes::from(body.finish()?);
-            match retry(PATIENCE, || site.check_load(Format::Csv, body.clone())).await {
-                Err(error) if error.is_transient() => return Err(error.into()),
-                Err(Error::Refused { problem, .. }) => {
-                    let refused = std::iter::zip(1.., some).find(|(row, _)| {
-                        problem.row == Some(*row)
-                            || problem.detail.starts_with(&format!("row {row}:"))
-                    });
-                    if let Some((row, (_, (place, ..)))) = refused {
-                        let whose = format!("patient {place} in the files for {}", site.name());
-                        bail!(problem.detail.replacen(&format!("row {row}"), &whose, 1));
-                    }
-                }
-                other => other?,
-            }
-        }
-        Ok(())
+    /// Each encounter with each of its hours, once.
+    pub fn hours(&self) -> impl Iterator<Item = (&str, u32)> {
+        self.stays.iter().flat_map(|(encounter, runs)| {
+            let hours = BTreeSet::from_iter(runs.iter().cloned().flatten());
+            hours.into_iter().map(|hour| (encounter.as_str(), hour))
+        })
     }
 }
