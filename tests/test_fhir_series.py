@@ -389,20 +389,29 @@ def test_a_file_that_the_log_lists_must_be_there(hospital: Hospital) -> None:
     assert hospital.load(folder) == (0, 3)
 
 
-def test_a_fresh_series_can_retract_a_value_that_the_former_one_corrected(hospital: Hospital) -> None:
-    former = [hospital.export(1, "$export", BOTH)]
-    for hour, rate in [(2, 88), (3, 80)]:
+CORRECTED_TWICE = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="an open bug; see the README's known issues"
+)
+
+
+@pytest.mark.parametrize("rates", [[88, 80], pytest.param([80, 88, 80], marks=CORRECTED_TWICE)])
+def test_a_fresh_series_can_retract_a_value_that_the_former_one_corrected(
+    hospital: Hospital, rates: list[int]
+) -> None:
+    former = [hospital.export(1, "$export", [*BOTH[:2], pulse("anna", 0, rates[0]), *stay("bob")])]
+    for hour, rate in enumerate(rates[1:], 2):
         former.append(hospital.export(hour, f"$export?_since={at(hour - 1)}", [pulse("anna", 0, rate)]))
     fresh = hospital.export(4, "$export", BOTH)
     assert hospital.load(*former) == hospital.load(fresh, "--fhir-replace") == (0, 2)
-    assert hospital.load(*former[:2]) == (1, 2)
+    assert hospital.load(*former[:-1]) == (1, 2)
     for folder in former:
         (folder / "manifest.json").unlink()
-    assert hospital.load(*former[:2]) == (1, 2)
+    assert hospital.load(*former[:-1]) == (1, 2)
     later = hospital.export(
         5, f"$export?_since={at(4)}", [pulse("anna", 0, 80) | {"status": "entered-in-error"}]
     )
-    assert hospital.load(fresh, later) == (0, 1)
+    if hospital.load(fresh, later) != (0, 1):
+        pytest.fail("the fresh series did not retract the value")
     assert hospital.load(fresh) == (1, 1)
 
 
@@ -426,9 +435,94 @@ def test_a_standbys_patient_refuses_a_series_before_any_stay_is_stored(hospital:
         for n, who in enumerate(["bob", *(f"own-{n}" for n in range(239))])
         for hour in range(1, 31)
     ]
-    (own := hospital.folder / "own.csv").write_text("patient_id,encounter_id,hour,HR,SepsisLabel\n" + "".join(rows))
+    (own := hospital.folder / "own.csv").write_text(
+        "patient_id,encounter_id,hour,HR,SepsisLabel\n" + "".join(rows)
+    )
     subprocess.run([TAMSIN, "standby", "install", hospital.net.folder, own], check=True)
     # Stays of different times travel apart, and the newest goes first.
     older = hospital.export(1, "Group/a/$export", stay("bob"))
     newer = hospital.export(2, "Group/b/$export", stay("anna"))
     assert hospital.load(older, newer) == (1, 0)
+
+
+def test_a_deletion_may_follow_the_full_export_that_lacks_its_result(hospital: Hospital) -> None:
+    first = hospital.export(2, "$export", [*BOTH, pulse("anna", 1, 180)])
+    later = hospital.export(4, f"$export?_since={at(2)}", [deletion("Observation/anna-1")])
+    assert hospital.load(first, hospital.export(3, "$export", BOTH), later) == (0, 2)
+
+
+def test_an_increment_without_a_quoted_since_may_repeat_most_results(hospital: Hospital) -> None:
+    results = [pulse("anna", hour, 90) for hour in range(1, 5)]
+    first = hospital.export(4, "$export", [*BOTH, *results[:-1]])
+    assert hospital.load(first, hospital.export(5, "$export", results)) == (0, 6)
+
+
+def test_a_later_full_export_shows_that_a_whole_stay_is_gone(hospital: Hospital) -> None:
+    asked = "Group/icu/$export?_type=Patient,Encounter,Observation"
+    first = hospital.export(1, asked, BOTH)
+    assert hospital.load(first, hospital.export(2, asked, [BOTH[0], *stay("bob")])) == (1, 0)
+    # Anna has only left the Group.
+    assert hospital.load(first, hospital.export(3, asked, stay("bob"))) == (0, 2)
+
+
+def test_a_fresh_start_lets_no_former_series_undo_a_correction(hospital: Hospital) -> None:
+    former = [hospital.export(1, "$export", BOTH)]
+    for hour, rate in [(2, 180), (3, 80)]:
+        former.append(hospital.export(hour, f"$export?_since={at(hour - 1)}", [pulse("anna", 0, rate)]))
+    assert (
+        hospital.load(*former)
+        == hospital.load(hospital.export(4, "$export", BOTH), "--fhir-replace")
+        == (0, 2)
+    )
+    narrow = f"$export?_typeFilter=Observation%3Fcategory%3Dlaboratory&_since={at(2)}"
+    assert hospital.load(*former[:2], hospital.export(5, narrow, [pulse("carl", 1, 80)])) == (1, 2)
+
+
+def test_named_files_include_those_in_the_folder_of_deletions(hospital: Hospital) -> None:
+    full = hospital.export(2, "$export", [*BOTH, pulse("anna", 1, 180)])
+    later = hospital.export(3, f"$export?_since={at(2)}", [pulse("bob", 0, 90)])
+    manifest = json.loads((later / "manifest.json").read_text())
+    (later / "manifest.json").write_text(json.dumps(manifest | {"deleted": [{"url": "1"}]}))
+    (later / "deleted").mkdir()
+    (later / "deleted/1.ndjson").write_text(json.dumps(deletion("Observation/anna-1")))
+    assert hospital.load(full / "all.ndjson", later / "all.ndjson") == (1, 0)
+    assert hospital.load(full / "all.ndjson", later / "deleted/1.ndjson", later / "all.ndjson") == (0, 2)
+
+
+@pytest.mark.parametrize("has_log", [False, True])
+def test_a_series_of_files_may_lie_beside_the_last_ones_description(
+    hospital: Hospital, has_log: bool
+) -> None:
+    changes = [pulse("anna", 0, 85), pulse("anna", 1, 90)]
+    if has_log:
+        folder = hospital.download(2, {"_since": at(1)}, changes)
+    else:
+        folder = hospital.export(2, f"$export?_since={at(1)}", changes)
+    (folder / "full.ndjson").write_text("\n".join(map(json.dumps, BOTH)))
+    assert hospital.load(folder / "full.ndjson", folder / "all.ndjson") == (0, 3)
+
+
+@pytest.mark.parametrize("parts", [1, 3])
+def test_old_files_do_not_take_the_time_of_a_newer_manifest(hospital: Hospital, parts: int) -> None:
+    folder = hospital.export(2, "$export", [*BOTH, pulse("anna", 1, 90)])
+    old = [folder / f"old-{part}.ndjson" for part in range(parts)]
+    for part, file in enumerate(old):
+        file.write_text("\n".join(map(json.dumps, BOTH[part::parts])))
+    assert hospital.load(folder / "all.ndjson", "--fhir-replace", "--as-of", at(2)) == (0, 3)
+    assert hospital.load(*old, "--fhir-replace", "--as-of", at(1)) == (1, 3)
+
+
+def test_a_parent_folder_keeps_two_full_exports_apart(hospital: Hospital) -> None:
+    (parent := hospital.folder / "series").mkdir()
+    old = hospital.export(1, "$export", BOTH).rename(parent / "old")
+    hospital.export(2, "$export", [*BOTH, pulse("anna", 1, 90)]).rename(parent / "new")
+    assert hospital.load(parent) == (0, 3)
+    assert hospital.load(old, "--fhir-replace") == (1, 3)
+
+
+def test_a_result_from_just_before_since_is_not_a_stays_beginning(hospital: Hospital) -> None:
+    medical = hospital.export(10, "Group/medical/$export", stay("anna"))
+    results = [*BOTH[3:5], pulse("bob", 9, 90), pulse("bob", 11, 90)]
+    assert hospital.load(
+        medical, hospital.export(12, f"Group/surgical/$export?_since={at(10)}", results)
+    ) == (1, 0)

@@ -35,8 +35,7 @@ def test_the_command_counts_stored_records_and_scattered_hours_before_it_stores_
 
     def load(first: str, numbers: range) -> None:
         # The command begins a second request at the first date. The hours of each stay run backwards.
-        ids = ["TEMP", "site-1|TEMP"]
-        rows = (f"{ids[n % 2]},v{n // 100},{100 - n % 100},80,0,2026-01-01\n" for n in numbers)
+        rows = (f"TEMP,v{n // 5000},{5000 - n % 5000},80,0,2026-01-01\n" for n in numbers)
         header = "patient_id,encounter_id,hour,HR,SepsisLabel,admission_date\n"
         (tmp_path / "icu.csv").write_text(header + first + "".join(rows))
         tamsin("load", net.folder / "site-1", tmp_path / "icu.csv", "--accept-implausible")
@@ -49,3 +48,14 @@ def test_the_command_counts_stored_records_and_scattered_hours_before_it_stores_
     # Hours that are sent again do not count.
     load("anna,1,1,80,0,\n", range(max(stored - 500, 0), 250_000))
     assert net.persist("site-1", "/v1/status")["records"] == 250_001
+
+
+def test_an_erased_placeholder_keeps_nobody_else_out(
+    federation: Callable[..., Federation], tmp_path: Path
+) -> None:
+    net = federation(1).start()
+    Client.from_cluster(net.folder).erase(["TEMP"])
+    rows = "".join(f"TEMP,v{n // 100},{n % 100},80,0\n" for n in range(250_001))
+    (tmp_path / "icu.csv").write_text(f"patient_id,encounter_id,hour,HR,SepsisLabel\n{rows}anna,1,1,80,0\n")
+    tamsin("load", net.folder / "site-1", tmp_path / "icu.csv", "--accept-implausible")
+    assert net.persist("site-1", "/v1/status")["records"] == 1

@@ -20,11 +20,12 @@ use crate::naming::Naming;
 use crate::past::{Past, StayTimes, add_export, date_of_admission};
 use crate::resources::Patient;
 use crate::series::Coverage;
-use crate::server::{Observed, Server};
+use crate::server::Server;
 use crate::skip::{Skip, Skipped};
 use crate::sorting::Sorting;
 use crate::stay::{Placement, StayPeriod};
 use crate::subject::{Judge, Subject};
+use crate::vanished::FullExport;
 use crate::version::Version;
 
 /// Records filed under the wrong patient would outlive that patient's erasure.
@@ -108,7 +109,7 @@ pub fn read_export(
     let mut newest = (Vec::new(), LeftOut::default());
     let (mut gaps, mut begins_with_increment) = (Vec::new(), false);
     let (mut coverage, mut are_subsets) = (Coverage::default(), Vec::new());
-    let mut export_times = Vec::new();
+    let (mut export_times, mut vanished) = (Vec::new(), Vec::new());
     for (number, files) in oldest_first(exports)?.into_iter().enumerate() {
         let (mut download, known) = (Download::default(), server.observations.len());
         for path in files {
@@ -135,18 +136,16 @@ pub fn read_export(
         newest = identities(&server.patients, naming);
         let sorting = Sorting::new(&server, &labels, judge(&server, &newest.0, naming));
         add_export(&server, &labels, &sorting, &mut pasts);
-        if let Some((path, _)) = download
+        if let Some(request) = download
             .request()
             .filter(|_| coverage.repeats(number, number))
-            && let count @ 1.. =
-                count_vanished(server.identified(known), &sorting, &coverage, number)
         {
-            gaps.push(format!(
-                "{} is of a full export that lacks {count} Observations of an earlier one, so their \
-                 deletions are missing; leave the earlier exports out, and pass --fhir-replace once \
-                 if you have loaded them",
-                path.display()
-            ));
+            let full = FullExport {
+                number,
+                request,
+                known,
+            };
+            vanished.push(full.lacks(&server, &labels, &sorting, &coverage));
         }
     }
     gaps.extend(coverage.holes());
@@ -194,6 +193,8 @@ pub fn read_export(
     let confirmed = check_subjects(&server, &labels, &judge, &mut export)?;
     let sorting = Sorting::new(&server, &labels, judge);
     check_observations(&server, &sorting, &mut export)?;
+    let unexplained = vanished.iter().filter_map(|it| it.gap(&server, &sorting));
+    export.gaps.extend(unexplained);
     let (mut headless, mut unconfirmed) = (Vec::new(), Vec::new());
     let mut beginnings = Vec::new();
     for (index, (stay, mut past)) in labels.stays.iter().zip(pasts).enumerate() {
@@ -228,10 +229,16 @@ pub fn read_export(
         for row in rows.iter_mut().filter(|row| row.label.is_none()) {
             row.label = Some(label(row.hour, past.admitted, stay.onset));
         }
+        // A deleted Encounter has no start, but a site that has lost the stay needs its date again.
+        let former_date = past
+            .dates
+            .last()
+            .copied()
+            .filter(|_| sorting.periods[index].is_none());
         export.stays.push(Stay {
             patient: stay.patient.clone(),
             encounter: stay.encounter.clone(),
-            admitted: date_of_admission(&server, index),
+            admitted: date_of_admission(&server, index).or(former_date),
             rows,
         });
         export.times.push(past.times(&coverage, &export_times));
@@ -267,33 +274,6 @@ pub fn read_export(
     });
     export.identities = identities;
     Ok(export)
-}
-
-/// How many `earlier` Observations the full export with this `number` lacks, of the stays whose others it repeats.
-///
-/// A manifest need not quote a `_since` that was sent in the request's body. So an export that lacks more
-/// than it repeats is taken for an increment.
-fn count_vanished<'a>(
-    earlier: impl Iterator<Item = &'a Observed>,
-    sorting: &Sorting<'a>,
-    coverage: &Coverage,
-    number: usize,
-) -> usize {
-    let (mut repeated, mut lacking) = (Vec::new(), Vec::new());
-    for observed in earlier {
-        if observed.version.export == number {
-            repeated.extend(sorting.stays_of(observed));
-        } else if coverage.repeats(number, observed.version.export) {
-            lacking.extend(sorting.stays_of(observed));
-        }
-    }
-    let stays = BTreeSet::from_iter(&repeated);
-    lacking.retain(|stay| stays.contains(stay));
-    if lacking.len() > repeated.len() {
-        0
-    } else {
-        lacking.len()
-    }
 }
 
 /// Says of the stays on these `lines` of the labels, if there are any, why they are in doubt.

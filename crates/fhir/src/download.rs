@@ -240,6 +240,16 @@ impl Download {
         BTreeSet::from_iter(self.requests().map(since)).len() > 1
     }
 
+    /// Whether it lists a file of this type. The files of an export that is ordered by patient have none.
+    pub fn lists(&self, kind: Option<&str>) -> bool {
+        let mut listed = self
+            .manifests
+            .iter()
+            .flat_map(|(_, manifest)| manifest.files());
+        let mut logged = self.logs.values().flat_map(Log::files);
+        listed.any(|(own, _)| own == kind) || logged.any(|(own, ..)| own == kind)
+    }
+
     /// Whether one request was made at two times.
     pub fn repeats_a_request(&self) -> bool {
         let mut times = BTreeMap::new();

@@ -31,6 +31,7 @@ mod sorting;
 mod stay;
 mod subject;
 mod units;
+mod vanished;
 mod version;
 
 pub use bulk::{Export, ExportError, read_export};
@@ -38,7 +39,10 @@ pub use chart::Chart;
 pub use download::{is_manifest, open_text};
 pub use encounter::{Encounter, Location};
 pub use error::ChartError;
-pub use folders::{are_several_exports, describes_export, exports_among};
+pub use folders::{
+    are_several_exports, describes_export, exports_among, is_one_of_several,
+    may_be_older_than_described,
+};
 pub use identity::{Doubt, Doubts, Fault, Identity};
 pub use labels::LabelsFile;
 pub use mapping::{DEFAULT_MAPPING, Mapping, MappingError, Rule};

@@ -230,7 +230,11 @@ impl Coverage {
             let (mut new, continued): (Vec<_>, Vec<_>) =
                 under_way.partition(|stay| is_own(&stay.first_export));
             new.retain(|stay| {
-                since.since(stay.start) >= REGISTRATION && !stay.first_result.precedes(since)
+                // A result from shortly before `_since` may have been charted after it, and is no beginning.
+                let unobserved = stay.first_result.since(stay.start);
+                let is_late = unobserved > REGISTRATION.max(since.since(stay.first_result));
+                since.since(stay.start) >= REGISTRATION
+                    && (is_late || !stay.first_result.precedes(since))
             });
             if new.len() > continued.len() {
                 lines.extend(new.iter().map(|stay| stay.line));

@@ -190,14 +190,11 @@ impl<'a> Server<'a> {
             .min_by_key(|&(version, _)| (version.export, &version.path, version.line))
     }
 
-    /// Those of the first `count` Observations that have an id, and are in force.
-    pub fn identified(&self, count: usize) -> impl Iterator<Item = &Observed> {
-        let indexes = self
-            .observation_ids
-            .values()
-            .filter(move |&&index| index < count);
-        let observations = indexes.map(|&index| &self.observations[index]);
-        observations.filter(|observed| !observed.version.is_withdrawn)
+    /// The indexes of those of the first `count` Observations that have an id, and are in force.
+    pub fn identified(&self, count: usize) -> impl Iterator<Item = usize> {
+        let indexes = self.observation_ids.values().copied();
+        indexes
+            .filter(move |&index| index < count && !self.observations[index].version.is_withdrawn)
     }
 
     pub fn skip(&mut self, reason: Skip) {

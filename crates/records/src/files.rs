@@ -10,7 +10,7 @@ use flate2::read::MultiGzDecoder;
 use crate::partition::Given;
 use crate::{
     Batch, BatchBuilder, Census, CensusTaker, Column, Columns, Error, Fault, Labels, Listing,
-    PATIENT_RECORDS_MAX, Record, STAY_HOURS_MAX, Schema, day, delimited, parquet,
+    Record, STAY_HOURS_MAX, Schema, day, delimited, parquet,
 };
 
 const PROGRESS_ROWS: u64 = 10_000;
@@ -157,28 +157,13 @@ pub fn check_files<'a>(
             record.patient.clone_into(&mut last_id);
         }
         note(&patient, record);
-        let patient = hasher.hash_one(&patient);
-        Ok::<_, Error>((patient, hasher.hash_one((patient, record.encounter))))
+        Ok::<_, Error>(hasher.hash_one((&patient, record.encounter)))
     };
     let (mut last_hours, mut disordered, mut rows) = (HashMap::new(), HashSet::new(), 0);
     let (mut census, mut dates) = (CensusTaker::default(), HashMap::new());
-    let (mut latest_hours, mut records) = (HashMap::new(), HashMap::new());
     scan_each(files, &schema, |row, record| {
         census.push(record);
-        let (patient, stay) = stay_of(row, record, &mut note)?;
-        // Only hours past all earlier ones count, so that no repeated row does.
-        let latest = latest_hours.entry(stay).or_insert(None);
-        let records = records.entry(patient).or_insert(0);
-        if *latest < Some(record.row.hour) {
-            (*latest, *records) = (Some(record.row.hour), *records + 1);
-        }
-        if *records > PATIENT_RECORDS_MAX {
-            let rule = format!(
-                "one patient may have at most {PATIENT_RECORDS_MAX} records at a hospital; check \
-                 that the patient's id is no placeholder"
-            );
-            return Err(Error::Patient { row, rule });
-        }
+        let stay = stay_of(row, record, &mut note)?;
         if record.admitted.is_some() {
             day::agree(dates.entry(stay).or_default(), record.admitted)
                 .map_err(|fault| fault.at(row, Column::Admitted))?;
@@ -200,7 +185,7 @@ pub fn check_files<'a>(
     if !disordered.is_empty() {
         let mut contents = HashMap::new();
         scan_each(files, &schema, |row, record| {
-            let (_, stay) = stay_of(row, record, &mut |_, _| ())?;
+            let stay = stay_of(row, record, &mut |_, _| ())?;
             let content = hasher.hash_one((record.row.values.map(f32::to_bits), record.row.label));
             let earlier = disordered
                 .contains(&stay)

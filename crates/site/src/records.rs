@@ -329,6 +329,10 @@ impl Site {
             let added = spawn_blocking(move || engine.count_new_hours(pseudonym, hours)).await;
             let added = added.map_err(|_| Error::stopping())??;
             if added > 0 && held + added > PATIENT_RECORDS_MAX {
+                // An erased patient's rows are dropped, however many they are.
+                if let [Some(_)] = self.statuses(vec![pseudonym], None).await?[..] {
+                    continue;
+                }
                 return Err(Error::TooMuch(format!(
                     "one patient may have at most {PATIENT_RECORDS_MAX} records at a hospital, so \
                      nothing was stored; check that the patient's id is no placeholder"

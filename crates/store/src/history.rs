@@ -20,8 +20,8 @@ use crate::times::{CorrectedCells, StayTimes};
 /// The count of a cell that was changed on the sender's word alone. Counts from before and after such
 /// a change are of different series of exports and cannot be compared, so no series outnumbers this.
 const OVERRULED: u32 = u32::MAX;
-/// Added to the count of a cell that a dated replacement has confirmed with fewer versions. Its time keeps the
-/// former series out, so a dated stay need only outnumber the new count. No stay without a time outnumbers the sum.
+/// Added to the count of a cell that was corrected once, when a dated replacement confirms it without that past.
+/// A dated stay need then only outnumber the new count. No stay without a time outnumbers the sum.
 const RESTARTED: u32 = 1 << 31;
 
 /// What loads have done to a patient's records. It has no measurement's value. It depends on the
@@ -230,17 +230,11 @@ impl Chart {
                 revision.is_blind |= is_unproven && !is_taken_back;
                 revision.values_removed += u64::from(is_removed);
 
+                // After one correction, no part of the former series has the stored value and ends in another.
+                let may_restart = old.is_some() && (shown, seen) == (1, 2);
                 let count = match is_unproven || is_taken_back {
                     true => OVERRULED,
-                    false
-                        if is_vouched_for
-                            && is_current
-                            && old.is_some()
-                            && shown < seen
-                            && seen != OVERRULED =>
-                    {
-                        RESTARTED + shown
-                    }
+                    false if is_vouched_for && is_current && may_restart => RESTARTED + shown,
                     false => (restarted + shown).max(seen),
                 };
                 if count > 1 {

@@ -43,6 +43,7 @@ pub struct Margins {
     /// How many lines have begun with their own number, counted from 0 and counted from 1.
     numbered: [u64; 2],
     first_groups: FirstGroups,
+    third_last: String,
     before_last: String,
     last: String,
     last_line: u64,
@@ -76,7 +77,11 @@ impl Margins {
         if self.count == 1 && is_record(&self.last, cell, 0) {
             add_once(ListFault::new(self.last_line, RECORD), faults);
         }
+        if self.count == 2 && are_two_records(&self.before_last, &self.last, cell) {
+            add_once(ListFault::new(self.last_line, RECORD), faults);
+        }
         self.count += 1;
+        std::mem::swap(&mut self.third_last, &mut self.before_last);
         std::mem::swap(&mut self.before_last, &mut self.last);
         cell.clone_into(&mut self.last);
         self.last_line = line;
@@ -87,9 +92,11 @@ impl Margins {
         let (last, above) = (&self.last, &self.before_last);
         let is_phrase = last.contains(char::is_whitespace) || !above.contains(char::is_alphabetic);
         let is_remark = is_phrase && looks_like_words(last) && !looks_like_words(above);
+        let is_trailer = is_record(last, above, self.count)
+            || (self.count > 2 && are_two_records(last, above, &self.third_last));
         if let Some(line) = self.first_groups.line_of_row_number() {
             add_once(ListFault::new(line, ROW_NUMBER), faults);
-        } else if self.count > 1 && (is_remark || is_record(last, above, self.count)) {
+        } else if self.count > 1 && (is_remark || is_trailer) {
             add_once(ListFault::new(self.last_line, RECORD), faults);
         } else if self.count >= COUNTED_LINES_MIN && self.numbered.contains(&self.count) {
             add_once(ListFault::new(self.last_line, ROW_NUMBER), faults);
@@ -151,6 +158,14 @@ fn is_record(cell: &str, neighbour: &str, lines: u64) -> bool {
         }
         _ => false,
     }
+}
+
+/// Whether the cell at one end of a list and the `inner` one beside it are the records of a file and of its
+/// batch, unlike the `next`. Two ids in a row may well begin with `H`, `T` or `END`.
+fn are_two_records(outer: &str, inner: &str, next: &str) -> bool {
+    let (mark, _) = split_mark(outer);
+    let is_mark = mark != "end" && RECORD_MARKS.contains(&mark.as_str());
+    is_mark && mark == split_mark(inner).0 && is_record(outer, next, 0) && is_record(inner, next, 0)
 }
 
 /// The letters with which `cell` begins, in lower case, and what follows them.

@@ -438,6 +438,13 @@ fn a_header_or_a_trailer_record_is_no_patient() {
             "line 3: this may be a header",
         ],
     );
+    check(
+        "HDR20260301\nHDR0001\nMRN4821\nTRL000001\nTRL000005\n",
+        &[
+            "line 2: this may be a header",
+            "line 5: this may be a header",
+        ],
+    );
     check("MRN1012\nEND9999\n", &["line 2: this may be a header"]);
     check("ABC1234\nEND4821", &["1: ABC1234", "2: END4821"]);
     check("H48213907\nT000417", &["1: H48213907", "2: T000417"]);

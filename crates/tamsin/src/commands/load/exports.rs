@@ -5,9 +5,15 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use tamsin_fhir::{Export, are_several_exports, describes_export, exports_among, is_manifest};
+use tamsin_client::shapes::Timestamp;
+use tamsin_fhir::{
+    Export, are_several_exports, describes_export, exports_among, is_manifest, is_one_of_several,
+    may_be_older_than_described,
+};
 
 const RESOURCE_ENDINGS: [&str; 4] = [".ndjson", ".ndjson.gz", ".jsonl", ".jsonl.gz"];
+/// The folders below an export's own in which clients put its deletions and errors.
+const ANNEXES: [&str; 3] = ["deleted", "error", "errors"];
 /// What downloads, generators and file managers leave beside the resources, in lower case.
 const COMPANION_ENDINGS: [&str; 8] = [
     ".log",
@@ -26,7 +32,12 @@ const COMPANION_NAMES: [&str; 10] = [
 ];
 
 /// One export for each path, in the paths' order. A folder's export is every file below it, unless those are a series.
-pub fn list_exports(paths: &[PathBuf], labels: &Path, replaces: bool) -> Result<Vec<Vec<PathBuf>>> {
+pub fn list_exports(
+    paths: &[PathBuf],
+    labels: &Path,
+    replaces: bool,
+    as_of: Option<Timestamp>,
+) -> Result<Vec<Vec<PathBuf>>> {
     let labels = fs::canonicalize(labels).unwrap_or_default();
     let list = |path: &PathBuf| {
         if !path.is_dir() {
@@ -51,24 +62,16 @@ pub fn list_exports(paths: &[PathBuf], labels: &Path, replaces: bool) -> Result<
     let named = BTreeSet::from_iter(paths.iter().flat_map(std::path::absolute));
     for path in paths {
         let absolute = std::path::absolute(path)?;
+        let mut folders = absolute.ancestors().skip(1);
         if has_resources(path)
-            && seen.insert(absolute.with_file_name(""))
-            && let Some(files) = files_around(&absolute, &named)
+            && !is_hidden(path)
+            && let Some(folder) =
+                folders.find(|folder| !ANNEXES.iter().any(|name| folder.ends_with(name)))
+            && seen.insert(folder.to_owned())
+            && let Some(files) = export_in(folder, &named, replaces, as_of)?
         {
-            if are_several_exports(&files)? {
-                let reason = format!(
-                    "the manifests or logs beside {} are of several exports, so they cannot date it",
-                    path.display()
-                );
-                ensure!(
-                    !replaces,
-                    "{reason}, and --fhir-replace could remove newer values; give each export a folder of its own"
-                );
-                eprintln!("Not checking that this export is whole: {reason}.");
-            } else {
-                joined.extend(files.clone());
-                exports.push(files);
-            }
+            joined.extend(files.clone());
+            exports.push(files);
         }
         if !joined.contains(&absolute) {
             exports.extend(exports_among(list(path)?)?);
@@ -77,15 +80,55 @@ pub fn list_exports(paths: &[PathBuf], labels: &Path, replaces: bool) -> Result<
     Ok(exports)
 }
 
-/// The manifests and logs beside `file`, if there are any, with those resources there that are `named`.
-fn files_around(file: &Path, named: &BTreeSet<PathBuf>) -> Option<Vec<PathBuf>> {
-    let folder = file.parent()?;
-    let all = fs::read_dir(folder).ok()?.flatten().map(|it| it.path());
-    let known = all.filter(|it| !is_hidden(it) && (has_resources(it) || is_manifest(it)));
-    let (mut files, resources): (BTreeSet<_>, _) = known.partition(|it| describes_export(it));
-    let is_described = !files.is_empty();
-    files.extend(&resources & named);
-    (is_described && files.contains(file)).then(|| Vec::from_iter(files))
+/// The manifests and logs in `folder` with those of its resources that are `named`, if these are one export.
+fn export_in(
+    folder: &Path,
+    named: &BTreeSet<PathBuf>,
+    replaces: bool,
+    as_of: Option<Timestamp>,
+) -> Result<Option<Vec<PathBuf>>> {
+    let files_in = |folder: PathBuf| {
+        let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+        let paths = entries.map(|entry| entry.path());
+        paths.filter(|path| !is_hidden(path) && (has_resources(path) || is_manifest(path)))
+    };
+    let (descriptions, mut resources): (Vec<_>, Vec<_>) =
+        files_in(folder.into()).partition(|file| describes_export(file));
+    if descriptions.is_empty() {
+        return Ok(None);
+    }
+    resources.extend(ANNEXES.iter().flat_map(|name| files_in(folder.join(name))));
+    let (mut files, unnamed): (Vec<_>, Vec<_>) = resources
+        .iter()
+        .cloned()
+        .partition(|file| named.contains(file));
+    let folder = folder.display();
+    if are_several_exports(&descriptions)? {
+        let reason = format!(
+            "the manifests or logs in {folder} are of several exports, so they date no file"
+        );
+        ensure!(
+            !replaces,
+            "{reason}, and --fhir-replace could remove newer values; give each export a folder of its own"
+        );
+        eprintln!("Not checking that this export is whole: {reason}.");
+        return Ok(None);
+    } else if is_one_of_several(&descriptions, &files, &resources)? {
+        eprintln!(
+            "Not checking that this export is whole: the files in {folder} are of several exports, \
+             so its manifest or log dates none."
+        );
+        return Ok(None);
+    } else if let Some(stated) = as_of.filter(|_| replaces) {
+        ensure!(
+            !may_be_older_than_described(&descriptions, &unnamed, stated.0)?,
+            "the manifest or log in {folder} is newer than --as-of, and may be of the results there that \
+             are not named, so --fhir-replace could remove newer values; give each export a folder of its own"
+        );
+    }
+    files.extend(descriptions);
+    files.sort();
+    Ok(Some(files))
 }
 
 fn walk(folder: &Path, labels: &Path, files: &mut Vec<PathBuf>) -> Result<()> {

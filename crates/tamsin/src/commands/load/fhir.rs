@@ -113,7 +113,7 @@ impl Args {
             &self.ignored_columns,
         )
         .await?;
-        let exports = list_exports(paths, labels, self.fhir_replace)?;
+        let exports = list_exports(paths, labels, self.fhir_replace, as_of)?;
         let mut export = read_export(&exports, &table, &mapping, &naming)?;
         report_what_is_skipped(&export);
         ensure_whole(&export, self.fhir_partial, self.fhir_replace)?;
