@@ -624,6 +624,25 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [A series that was named by its parent folder was refused](series_in_one_folder_is_refused.md)
 - [Unchanged labels were refused after a stay's start had moved back](unchanged_labels_are_refused_after_a_start_has_moved_back.md)
 - [A load with a standby's id was applied in part](load_with_a_standbys_id_is_applied_in_part.md)
+- [A deletion that followed a later full export refused the series](deletion_that_follows_a_later_full_export_refuses_the_series.md)
+- [An overlapping increment was refused, and the advice removed records](overlapping_increment_by_post_is_refused_and_the_advice_removes_records.md)
+- [A later full export hid the deletion of a whole stay](later_full_export_hides_the_deletion_of_a_whole_stay.md)
+- [A fresh start let the former series undo a correction](fresh_start_lets_the_former_series_undo_a_correction.md)
+- [Named files with a folder of deletions were refused](named_files_with_a_deleted_folder_are_refused.md)
+- [A series of files beside one log was refused](series_of_files_beside_one_log_is_refused.md)
+- [An old file took the time of a newer manifest beside it](old_file_takes_the_time_of_a_newer_manifest_beside_it.md)
+- [A parent folder of full exports was read as one old export](parent_folder_of_full_exports_is_read_as_one_old_export.md)
+- [One late result let a Group's increment pass without its full export](one_late_result_lets_a_groups_increment_pass_without_its_full_export.md)
+- [An erased placeholder refused the nightly table](erased_placeholder_now_refuses_the_nightly_table.md)
+- [A placeholder whose hours descended was loaded in part](placeholder_whose_hours_descend_is_loaded_in_part.md)
+- [A FHIR load with a standby's id was applied in part](fhir_load_with_a_standbys_id_is_applied_in_part.md)
+- [Two headers or trailers were erased as patients](two_headers_or_trailers_are_erased_as_patients.md)
+- [A deleted Encounter's date kept the alarm on after a resend](deleted_encounters_date_keeps_the_alarm_after_its_series_is_sent_again.md)
+- [An hour that was emptied before a fresh start refuses the new series](hour_emptied_before_a_fresh_start_refuses_the_new_series.md) (open)
+- [Replaced labels return with a moved start](replaced_labels_return_with_a_moved_start.md) (open)
+- [A start that moves back by minutes refuses unchanged labels](start_that_moves_back_by_minutes_refuses_unchanged_labels.md) (open)
+- [A resent removal with another date keeps the alarm on](resent_removal_with_another_date_keeps_the_alarm_for_good.md) (open)
+- [A retraction that came first keeps the alarm on after a resend](retraction_that_came_first_keeps_the_alarm_after_its_series_is_sent_again.md) (open)
 - [`tamsin erase` warned of a try that had made no connection](erase_warns_of_a_try_that_made_no_connection.md)
 - [Erasing a stay named unrelated hospitals as unsure](erasing_a_stay_names_unrelated_hospitals.md)
 - [An alias that two stays shared dropped out after a recovery](shared_alias_drops_out_after_a_recovery.md)

@@ -6,8 +6,11 @@
 
 **The cause.** The check of a load made neither refusal.
 
-**The fix.** The site's check makes both. The Python client shows it all of a patient's rows together, and the command counts them.
+**The fix.** The site's check makes both. The Python client shows it all of a patient's rows together. The command at first showed it only each patient's first record, which missed a standby's stay under another id, and a patient who passed the limit only with what was stored.
+It now also shows every record to a site that may have a standby. It then shows together, without values, all hours of each patient who could pass the limit (`load/rehearsal.rs`).
 
-**What is left.** The command shows the site only each patient's first record. It still stops midway, and says so, for a standby's stay under another id, or for a patient who passes the limit only with what is stored. That has no test.
+**The cost.** A site with a standby or in trouble is sent each record twice. A site with about 250,000 records or more is also sent each record's key. The command keeps each stay's id and hours in memory. We have not measured these costs.
 
-**The tests.** `tests/test_placeholder_ids.py`, and the second test of `tests/test_standby.py`. Both were seen to fail for the command.
+**What is left.** A site of d5d8d780 has no check. Another load or a new standby can still come between the check and the load, and a patient whose keys alone pass 64 MiB is shown in parts.
+
+**The tests.** `tests/test_placeholder_ids.py`, and the last two tests of `tests/test_standby.py`. They were seen to fail for the command.

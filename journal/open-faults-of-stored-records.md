@@ -9,7 +9,15 @@ None of these is fixed. The fixes for [a clock that went back](correction_is_dro
 | `records_missing` outlasts a full resend if a long stay has gained many late rows. | a false alarm | A longer checksum, in a few padded sizes. | `a_long_stay_is_recognised_although_late_rows_have_filled_all_gaps`, expected to fail |
 | A site that lacks nothing says `records_missing` after both it and the hubs were restored. | a false alarm | Hubs give back a patient's earlier seals. | the expected failure in `tests/test_restored_copies.py` |
 
-**The reserve was built, and left out.** An empty file beside `records/` held 1 MiB, and was renamed to a segment once the disk was full. Three of the engine's 146 tests then failed.
-`a_disk_without_a_free_byte_holds_up_neither_the_fence_nor_other_erasures` relies on the purge having to wait, and `a_full_disk_refuses_loads_and_still_erases` no longer saw any trouble in the status. We have traced neither that nor the third.
+**The reserve was built, and left out** (32593b4f). An empty file beside `records/` held 1 MiB. Whenever an append found the disk full, that file was renamed to a segment, and the next new segment set the room aside again. Three of the engine's 146 tests then failed.
+`a_disk_without_a_free_byte_holds_up_neither_the_fence_nor_other_erasures` relies on the purge having to wait, and `a_full_disk_refuses_loads_and_still_erases` no longer saw any trouble in the status. We have not traced the third.
+
+Reading it again showed that it is not sound as it is:
+
+- Every append could take the reserve, that of a compaction too. Erasing other patients on a full disk would spend it before any stay needed it. That is probably why the second test saw no trouble.
+- It was set aside only when a segment began. A site that was upgraded or restored had none until it next wrote records.
+- It held about 20,000 records, and a patient may have 250,000. A limit on age also erases the stays of many patients at once. Both would still wait.
+
+A sound reserve would serve only purges, be set aside at each start, be as large as the largest frame, and be won back after each patient.
 
 **The other three were only read again.** [No longer checksum can end the first alarm](records_missing_never_clears.md) without telling the hubs a stay's length, and in the second [two pasts look alike](which-hour-is-newer.md#what-is-left).

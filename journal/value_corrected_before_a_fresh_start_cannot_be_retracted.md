@@ -6,8 +6,8 @@
 
 **The cause.** The site still demanded as many versions of that value as the former series had.
 
-**The fix.** A dated replacement starts the count of each stored value afresh. The cell is marked, so that only a dated load can change it from then on.
+**The fix.** A dated replacement starts the count afresh for each stored value that was corrected once. The cell is marked, so that only a dated load can change it from then on.
 
-**What is left.** A cell whose value was removed keeps its count, or an old export that is named with a later one could bring the value back.
+**What is left.** A cell whose value was [removed](hour_emptied_before_a_fresh_start_refuses_the_new_series.md) or [corrected twice](fresh_start_lets_the_former_series_undo_a_correction.md) keeps its count, or an old export that is named with a later one could bring the value back.
 
 **The test.** `test_a_fresh_series_can_retract_a_value_that_the_former_one_corrected` in `tests/test_fhir_series.py`, which was seen to fail.

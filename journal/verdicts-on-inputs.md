@@ -33,6 +33,9 @@ Seven further leads were tried on real processes.
 | `--fhir-replace` refuses the newest of separate exports of results. | [**Open.**](replacement_refuses_separate_exports_of_results.md) |
 | An unrelated later Encounter without an end makes an open stay lose its later results that name no Encounter. | True, and kept as the guide states it. Those results may be the other Encounter's, and that may be an erased stay. The load counts them, and keeps those that name the stay. |
 
+A test of those fixes found 19 more bugs, seven of them new with the fixes. Five are open: [an hour that was emptied before a fresh start](hour_emptied_before_a_fresh_start_refuses_the_new_series.md), [old labels](replaced_labels_return_with_a_moved_start.md) and [unchanged ones](start_that_moves_back_by_minutes_refuses_unchanged_labels.md) after a start has moved,
+and false alarms after [a removal with another date](resent_removal_with_another_date_keeps_the_alarm_for_good.md) or [a retraction that came first](retraction_that_came_first_keeps_the_alarm_after_its_series_is_sent_again.md).
+
 ## Files as people save them
 
 We wrote one small sample for each of nine readers again in 11 to 53 ways, 356 in all: other separators, encodings, line ends, headings, dates and numbers, and titles and totals.

@@ -1,0 +1,11 @@
+# Named files with a folder of deletions were refused
+
+**Found by** an independent test of series of FHIR exports.
+
+**How it showed.** A job named every file of an export, those in `deleted/` too. The load was refused for lacking them. Release d5d8d780 loaded it.
+
+**The cause.** Only the files right beside a manifest were joined to it.
+
+**The fix.** Named files in `deleted/`, `error/` and `errors/` belong to the export above them.
+
+**The test.** `test_named_files_include_those_in_the_folder_of_deletions` in `tests/test_fhir_series.py`, which was seen to fail.

@@ -1,0 +1,11 @@
+# A start that moves back by minutes refuses unchanged labels
+
+**Found by** an independent test of series of FHIR exports.
+
+**How it showed.** A time of admission changed by twenty minutes, and then changed back. From then on the stay was refused as outdated, although the labels never changed.
+
+**The cause.** Only the onset moved to another hour, and no value did. To the site, that looks like a return to replaced labels.
+
+**It is open.** The site would need the time of the start, and is sent only its day. We have built no fix. `--as-of` gets the stay loaded.
+
+**The test.** [An expected failure](../tests/known_bugs/inputs/start_that_moves_back_by_minutes_refuses_unchanged_labels.py).
