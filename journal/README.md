@@ -249,6 +249,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [What did independent tests make of the first fixes?](outside-tests-of-the-first-fixes.md)
 - [What did independent tests make of the later fixes?](outside-tests-of-the-later-fixes.md)
 - [What did independent tests make of 84abcf5a, and of the fixes after it?](outside-tests-of-84abcf5a.md) Each found more bugs, and many came of fixes.
+- [What did independent tests make of 50c21acd, and of the fixes after it?](outside-tests-of-50c21acd.md) They found 74 bugs, and four fixes were undone.
 - [Which of the known limits on work, memory and disk are bugs?](verdicts-on-bounds.md)
 - [What became of the admitted and suspected faults of files and calls?](verdicts-on-inputs.md)
 - [What became of the admitted and suspected faults of stays and stored records?](verdicts-on-stays.md)

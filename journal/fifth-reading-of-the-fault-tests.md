@@ -21,3 +21,18 @@ Two gaps are older, and remain. That judge excuses one hospital's members whatev
 Three had gained sentences that excused a wrong answer: 67 an undated stranger in a merge, 102 a hub's fast clock, and 105 a long request that stood in part.
 Those sentences are gone. Each fault is fixed in part, and what is left of it is an open bug with an expected failure.
 Promises 38, 52, 80, 83, 135 and 176 now state in their own words what the fixes cost.
+
+## The changes after e79c60db
+
+A third reader had six objections. We have mended them, and nobody has read those mends.
+
+| change | now |
+|---|---|
+| The callers who list many drafts had got 400 s instead of 90, since replies had taken 77 s on a busy machine. | They have 90 s again. |
+| The test of a feed's long request accepted any status but 503, and never ran its worse case. | It runs both cases, and demands the exact status. We did not put back the finder's limit of five seconds, since no test here times speed. |
+| Two checks of FHIR series followed an expected failure, and so never ran. | They are tests of their own. |
+| The check of named files without their deletions had gone with an undone fix. | It is an expected failure. |
+| The test of a placeholder had lost its two spellings, and had 50 stays instead of 2,500. | It runs both workloads. |
+| Nothing checked any more that a layout which is held back takes over once it has members. | That has its own test. |
+
+The simulator's engine never moves rows to its scratch space, which is not mended.

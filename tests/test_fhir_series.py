@@ -445,6 +445,11 @@ def test_a_later_full_export_shows_that_a_deletion_is_missing(hospital: Hospital
     first = hospital.export(2, "$export", [*BOTH, pulse("anna", 1, 180)])
     second = hospital.export(4, "$export", BOTH)
     demand(hospital.load(first, second) == (1, 0))
+
+
+def test_a_deletion_may_lie_between_two_full_exports(hospital: Hospital) -> None:
+    first = hospital.export(2, "$export", [*BOTH, pulse("anna", 1, 180)])
+    second = hospital.export(4, "$export", BOTH)
     between = hospital.export(3, f"$export?_since={at(2)}", [deletion("Observation/anna-1")])
     assert hospital.load(first, between, second) == (0, 2)
 
@@ -488,7 +493,11 @@ def test_a_later_full_export_shows_that_a_whole_stay_is_gone(hospital: Hospital)
     asked = "Group/icu/$export?_type=Patient,Encounter,Observation"
     first = hospital.export(1, asked, BOTH)
     demand(hospital.load(first, hospital.export(2, asked, [BOTH[0], *stay("bob")])) == (1, 0))
-    # Anna has only left the Group.
+
+
+def test_a_patient_who_has_only_left_the_group_keeps_her_stay(hospital: Hospital) -> None:
+    asked = "Group/icu/$export?_type=Patient,Encounter,Observation"
+    first = hospital.export(1, asked, BOTH)
     assert hospital.load(first, hospital.export(3, asked, stay("bob"))) == (0, 2)
 
 
@@ -505,14 +514,18 @@ def test_a_fresh_start_lets_no_former_series_undo_a_correction(hospital: Hospita
     assert hospital.load(*former[:2], hospital.export(5, narrow, [pulse("carl", 1, 80)])) == (1, 2)
 
 
-def test_named_files_include_those_in_the_folder_of_deletions(hospital: Hospital) -> None:
+@pytest.mark.parametrize("is_named", [True, pytest.param(False, marks=OPEN_BUG)])
+def test_named_files_include_those_in_the_folder_of_deletions(hospital: Hospital, is_named: bool) -> None:
     full = hospital.export(2, "$export", [*BOTH, pulse("anna", 1, 180)])
     later = hospital.export(3, f"$export?_since={at(2)}", [pulse("bob", 0, 90)])
     manifest = json.loads((later / "manifest.json").read_text())
     (later / "manifest.json").write_text(json.dumps(manifest | {"deleted": [{"url": "1"}]}))
     (later / "deleted").mkdir()
     (later / "deleted/1.ndjson").write_text(json.dumps(deletion("Observation/anna-1")))
-    assert hospital.load(full / "all.ndjson", later / "deleted/1.ndjson", later / "all.ndjson") == (0, 2)
+    if is_named:
+        assert hospital.load(full / "all.ndjson", later / "deleted/1.ndjson", later / "all.ndjson") == (0, 2)
+    else:
+        demand(hospital.load(full / "all.ndjson", later / "all.ndjson") == (1, 0))
 
 
 @pytest.mark.parametrize("has_log", [False, True])

@@ -28,14 +28,15 @@ def test_a_placeholder_refuses_a_table_before_any_piece_is_stored(
 
 
 @pytest.mark.parametrize("stored", [0, 249_900])
+@pytest.mark.parametrize(("ids", "hours"), [(["TEMP"], 5000), (["TEMP", "site-1|TEMP"], 100)])
 def test_the_command_counts_stored_records_and_scattered_hours_before_it_stores_any(
-    federation: Callable[..., Federation], tmp_path: Path, stored: int
+    federation: Callable[..., Federation], tmp_path: Path, stored: int, ids: list[str], hours: int
 ) -> None:
     net = federation(1).start()
 
     def load(first: str, numbers: range) -> None:
         # The command begins a second request at the first date. The hours of each stay run backwards.
-        rows = (f"TEMP,v{n // 5000},{5000 - n % 5000},80,0,2026-01-01\n" for n in numbers)
+        rows = (f"{ids[n % len(ids)]},v{n // hours},{hours - n % hours},80,0,2026-01-01\n" for n in numbers)
         header = "patient_id,encounter_id,hour,HR,SepsisLabel,admission_date\n"
         (tmp_path / "icu.csv").write_text(header + first + "".join(rows))
         tamsin("load", net.folder / "site-1", tmp_path / "icu.csv", "--accept-implausible")

@@ -172,6 +172,14 @@ def test_a_layout_that_is_held_back_holds_up_no_candidate_that_trains_nothing(
     assert len(net.persist("site-1", "/v1/shards")["shards"]) == 1
 
 
+def test_a_layout_that_is_held_back_takes_over_once_it_has_members(
+    federation: Callable[..., Federation], tmp_path: Path
+) -> None:
+    net = with_layout_held_back(federation, plain_worker(tmp_path), "--no-base")
+    net.load("site-1", [f"Q-{number}" for number in range(400)])
+    eventually(lambda: len(net.persist("site-1", "/v1/shards")["shards"]) == 4)
+
+
 def test_an_audit_does_not_blame_a_site_for_the_checkpoints_of_a_layout_that_is_held_back(
     federation: Callable[..., Federation], tmp_path: Path
 ) -> None:

@@ -27,8 +27,6 @@ def check() -> str:
         c.ask("site-1", "/v1/drafts")
     callers = [c.connect("site-1") for _ in range(300)]
     for caller in callers:
-        # On a busy machine, the hub can take over a minute to preview these drafts.
-        caller.timeout = 400
         caller.connect()
     for caller in callers:
         c.send(caller, "site-1", "/v1/drafts")

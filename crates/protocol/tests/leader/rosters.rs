@@ -293,7 +293,6 @@ fn a_site_that_lacks_an_erased_stay_is_sent_them_all_in_parts_and_keeps_them() {
     }
 }
 
-/// After a broken link, such a site would forget the stays of any part.
 /// What the holder makes of its welcome after a broken link, if that site runs the previous release.
 /// It reads the parts only if the welcome has the configuration, and the last listing of each id counts.
 fn listed_for_the_previous_release(script: &mut Script) -> Vec<(Pseudonym, RosterStatus)> {
