@@ -32,7 +32,7 @@ A third reader had six objections. We have mended them, and nobody has read thos
 | The test of a feed's long request accepted any status but 503, and never ran its worse case. | It runs both cases, and demands the exact status. We did not put back the finder's limit of five seconds, since no test here times speed. |
 | Two checks of FHIR series followed an expected failure, and so never ran. | They are tests of their own. |
 | The check of named files without their deletions had gone with an undone fix. | It is an expected failure. |
-| The test of a placeholder had lost its two spellings, and had 50 stays instead of 2,500. | It runs both workloads. |
+| The test of a placeholder had lost its two spellings, and had 50 stays instead of 2,500. | It runs both workloads, under `--ids local`, where those spellings name one patient. |
 | Nothing checked any more that a layout which is held back takes over once it has members. | That has its own test. |
 
 The simulator's engine never moves rows to its scratch space, which is not mended.

@@ -68,4 +68,5 @@ The simulator kept every promise in 25,000 new seeds, from 31000000, on 50c21acd
 - An audit whose worker is killed can exit with 1, which is also the code for a failed site.
 - A patient who joins a Group after its `_since` may lack her first hours. A lone trailer, or one in the middle of a list, passes as a patient.
 - `Client.predict` raises for `Decimal` values. The console's "will not be found" ignores unknown rosters.
+- A load with 4,800 stays that are also stored under another patient took two minutes in a development build.
 - Nobody tested CDS Hooks, sign-in, webhooks, alerts, an external etcd, or successors under overlapping faults.

@@ -23,17 +23,21 @@ Every test found further bugs, so none of these areas can be called finished.
 | All the fixes up to then, in [five tests](outside-tests-of-84abcf5a.md) | 84abcf5a | About 38 bugs. Both runs of the check of promises failed. |
 | Series of exports, histories, rewritten numbers, reused ids and learners, in [three more](outside-tests-of-84abcf5a.md#three-tests-of-c5c58c2f) | c5c58c2f | 24 bugs, 14 of them new. |
 | Resumed hubs, refused loads and restored trails | 7150419f | Five bugs. |
+| All the fixes up to then, in [four tests](outside-tests-of-50c21acd.md) | 50c21acd | 27 bugs. All three runs of the check of promises failed. |
+| The fixes of those, in [four more](outside-tests-of-50c21acd.md#four-tests-of-e79c60db) | e79c60db | 47 bugs, about 20 of them new with the fixes. Four fixes were undone. |
 
 ## Fixes that no independent test has seen
 
-- Each hospital's report of why it lacks members, reprieves that nobody has timed, and the takeover of layouts and candidates (7877b8e8 to cfaf49c5).
-- The wait for restored trails, and a restored stay's predecessor (the four commits up to 464356f5).
-- The second version of the stays' times, and the check of a load's ids (bbe6fa9a, 3ff539c7).
-- The bounds on owed erasures, deposits, drafts, certificates and reserves (39fa7847).
-- Notes that span several records, an emptied removed hospital, and which errors are a machine's (3cdca53c, 03f9cbbb, ad13f11f).
-- Of those in c5c58c2f: clocks that were set back, workers under `hidepid`, frozen audits and the console's comparison.
+These are all the commits after e79c60db.
 
-One design keeps giving relatives of its bugs: a resend infers from checksums which of two undated values was confirmed.
+- [A site keeps its erasures in scratch files](sites_memory_grows_with_every_erasure.md) (4a038c27). This is the largest, and touches every erasure and load.
+- The bounds on drafts, quotas, welcomes, trails and certificates (b3e417b2 to 9fa83623, and 33f365b3).
+- The readiness of candidates, audits of copies and of removed hospitals, and a learner's errors (aaf83fc8 to f48830f9).
+- Telling etcd clusters apart, and which write-off or word ends a recovery (7561bbea).
+- Assumed times of charts, resent restorations, lost cancellations and deadlines (6a35716e to 201bb373).
+- The check of a whole load before it stores anything, and series of exports (the commits from there to d0b70c3f).
+
+Three designs keep giving relatives of their bugs. A resend infers from checksums which of two undated values was confirmed. A series of FHIR exports is judged by what its files happen to say. After a restore of every node, an audit trail stands in for the ledger.
 
 ## What second readers made of the changed fault tests
 
@@ -56,12 +60,11 @@ They found most as strict as before, or stricter. Two that had become weaker are
 
 ## What was not checked
 
-- The last upgrade from d5d8d780 under load was to 7150419f, and later fixes have added messages and events. The check of promises has not run since 84abcf5a.
-- No second reader has seen the promises' wording after 7150419f, which states new costs in 33, 38 and 134.
+- The last upgrade from d5d8d780 under load was to e79c60db, and later fixes have added an event and a field. The check of promises has not run since 50c21acd.
 - The tests of 70aaced7, of owed erasures in parts, of spent reserves and of two invitations were not seen to fail in Rust. The mere check of a load, a restored site's slow replay and a long receipt for a site of d5d8d780 have no test here.
 - Many new Rust tests were not seen to fail without their fixes, although the scripts of their bugs did.
-- Chaos at full size, 50,000 new simulator seeds, the planted bugs, a whole check of promises for each learner and a run that fills a hub's cache are still to be done. [The cost in speed](what-the-fixes-cost.md) is measured.
+- Chaos at full size, 50,000 new simulator seeds, the planted bugs, a whole check of promises for each learner and a run that fills a hub's cache are still to be done. [The cost in speed](what-the-fixes-cost.md) was last measured at 4b287b8f, before the scratch files.
 
 ## Leads without a script
 
-- Placeholder dates in older folders may rule out true matches.
+Placeholder dates in older folders may rule out true matches. The newest leads are on [the page of the last tests](outside-tests-of-50c21acd.md#leads).

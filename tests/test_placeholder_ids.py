@@ -32,7 +32,7 @@ def test_a_placeholder_refuses_a_table_before_any_piece_is_stored(
 def test_the_command_counts_stored_records_and_scattered_hours_before_it_stores_any(
     federation: Callable[..., Federation], tmp_path: Path, stored: int, ids: list[str], hours: int
 ) -> None:
-    net = federation(1).start()
+    net = federation(1, "--ids", "local").start()
 
     def load(first: str, numbers: range) -> None:
         # The command begins a second request at the first date. The hours of each stay run backwards.
