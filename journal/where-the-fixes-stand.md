@@ -53,6 +53,10 @@ They found most as strict as before, or stricter. Two that had become weaker are
 - All checks ran on ad4323e7. Two modules imported each other. The new test of a trimmed member timed out, probably since it had read its version before the paused site was back. It now asks both sites each time. A second reader would also have it demand that this version is settled.
 - All checks ran on 527694d7, and one test of a restored mirror timed out. It looked for the halt in the site's status, but that site vouched by itself after a second. With a pause of four seconds before the look, the status had lost the halt too. The test now reads the site's log as well. [A second reader](fourth-reading-of-the-fault-tests.md) has narrowed that, and traced why the site vouches.
 - All checks ran on 03f9cbbb. A test of series still expected a later laboratory export to leave both of a stay's times alone, although it had one of that stay's results. It now demands that only the newest time moves, as [that fix](retraction_in_a_second_selection_gets_the_firsts_time.md) intends.
+- All checks ran on e79c60db. A test of trimmed members failed through [the fallback layout](held_back_layout_takes_over_after_a_lost_disk.md), which is undone.
+- All checks ran on d0b70c3f, and only [the script of a new leader's certificates](new_leader_without_keepers_withholds_old_certificates.md) failed. **We have not proved why,** since it kept no reply or log, and 344 further runs passed.
+  Killing the leader just after the completion gave that refusal in 4 of 16 runs, which is the fix's stated cost, but the script's later queries should close that gap.
+  It also did not wait for the third hub. Without that hub the leader's death ends the quorum, and the ledger may not yet hold the event `Saved`. The script now waits for every hub to vote, and prints the reply and the logs if it fails.
 - Simulator seeds 7674, 17930, 19854 and 100010601 failed when new messages changed their paths. The first two showed bugs, and the others errors of the oracle. All are mended.
 - An outside checker with overlapping faults passed on eb25058b with seed 83021, in 41,025 requests and 140 faults.
 - A chaos test failed once under load, through [a newcomer's false alarm](newcomer_says_records_missing_after_a_recovery.md).

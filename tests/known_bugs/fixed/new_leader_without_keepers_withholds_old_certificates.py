@@ -6,12 +6,14 @@ With `control`, the leader does not change."""
 import sys
 
 from common import erase, put, rows
-from harness import Cluster, need, run
+from harness import Cluster, need, run, say
 from lost_ledger_steps import reaches, within
 
 
 def check() -> str:
     c = Cluster(3, 3)
+    # Until then, the leader's death would be the loss of a second hub.
+    c.until("every hub votes", lambda: c.ask("site-1", "/v1/status").get("hubs_voting") == 3)
     put(c, "site-1", rows("MRN-patient", [1, 2]) + rows("MRN-other", [1, 2], hr=90))
     erasure = erase(c, "site-1", "MRN-patient")[0]["id"]
     need(reaches(c, "site-1", erasure, "complete", seconds=60), "set-up: not complete")
@@ -19,10 +21,11 @@ def check() -> str:
     c.kill("site-2", "site-3")
     if "control" not in sys.argv:
         c.kill(c.ask("site-1", "/v1/status")["leader"])
-    need(
-        within(20, lambda: c.call("site-1", f"/v1/erasures/{erasure}/certificate").status == 200),
-        "BUG: the certificate of an erasure that every keeper has saved is refused",
-    )
+    route = f"/v1/erasures/{erasure}/certificate"
+    is_given = within(20, lambda: c.call("site-1", route).status == 200)
+    if not is_given:
+        say(c.call("site-1", route).body, *((c.dir / f"{hub}.log").read_text() for hub in c.hubs))
+    need(is_given, "BUG: the certificate of an erasure that every keeper has saved is refused")
     return "ok"
 
 
