@@ -6,7 +6,7 @@ With `control`, the leader does not change."""
 import sys
 
 from common import erase, put, rows
-from harness import Cluster, need, run, say
+from harness import Cluster, need, run
 from lost_ledger_steps import reaches, within
 
 
@@ -24,7 +24,7 @@ def check() -> str:
     route = f"/v1/erasures/{erasure}/certificate"
     is_given = within(20, lambda: c.call("site-1", route).status == 200)
     if not is_given:
-        say(c.call("site-1", route).body, *((c.dir / f"{hub}.log").read_text() for hub in c.hubs))
+        print(c.call("site-1", route).body, *((c.dir / f"{hub}.log").read_text() for hub in c.hubs))
     need(is_given, "BUG: the certificate of an erasure that every keeper has saved is refused")
     return "ok"
 
