@@ -57,6 +57,8 @@ They found most as strict as before, or stricter. Two that had become weaker are
 - All checks ran on d0b70c3f, and only [the script of a new leader's certificates](new_leader_without_keepers_withholds_old_certificates.md) failed. **We have not proved why,** since it kept no reply or log, and 344 further runs passed.
   Killing the leader just after the completion gave that refusal in 4 of 16 runs, which is the fix's stated cost, but the script's later queries should close that gap.
   It also did not wait for the third hub. Without that hub the leader's death ends the quorum, and the ledger may not yet hold the event `Saved`. The script now waits for every hub to vote, and prints the reply and the logs if it fails.
+- All checks ran on 3ad9841e, and a browser test of signing in failed. It saw the dead site's error instead of its mocked 502. We guess that a mock for one use was removed while it answered, and have not proved that.
+  The mock now stays until its reply has been seen. The assertions are the same, and no second reader has seen the change.
 - Simulator seeds 7674, 17930, 19854 and 100010601 failed when new messages changed their paths. The first two showed bugs, and the others errors of the oracle. All are mended.
 - An outside checker with overlapping faults passed on eb25058b with seed 83021, in 41,025 requests and 140 faults.
 - A chaos test failed once under load, through [a newcomer's false alarm](newcomer_says_records_missing_after_a_recovery.md).
