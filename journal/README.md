@@ -861,6 +861,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [`--as-of` dated no chart unless the Patients came last](as_of_dates_no_chart_unless_patients_come_last.md)
 - [Taking a label back with `--as-of` restores an undone merge](label_taken_back_with_as_of_restores_an_undone_merge.md)
 - [An undated version of a stranger's chart joined an earlier merge](undated_version_of_a_dated_stranger_joins_an_earlier_merge.md)
+- [A merge that was made anew took a later stranger](merge_that_is_made_anew_takes_a_later_stranger.md)
 - [The restored erasure of one who left a registry gets a new deadline](restored_erasure_of_one_who_left_a_registry_gets_a_new_deadline.md)
 - [A chart that had lost its only merge regained it under `--as-of`](chart_that_lost_its_only_merge_regains_it_under_as_of.md)
 - [An export that undid a merge erased the stranger](export_that_undoes_a_merge_erases_the_stranger_under_as_of.md)

@@ -46,7 +46,7 @@ All 44 reproductions of drafts, persons and identifiers passed after the fixes b
 | An upgrade from 6881317d names a refused request as `requests_lost`. | It does, for one that got 503 within ten seconds of the trail's last event. That is a limit. That release noted neither refusals nor whether a folder is current, so a restore that lost a confirmed request leaves the same files. The trouble is true, since the ledger lacks that erasure, and ends once the request is sent again. |
 | A draft that names only `412345.0` gains the real patient. | [Fixed](draft_of_a_rewritten_number_gains_the_real_patient.md). |
 | Taking a label back with `--as-of` restores an undone merge. | [Fixed](label_taken_back_with_as_of_restores_an_undone_merge.md). |
-| An undated version of a stranger's chart joined an earlier merge. | [Fixed in part](undated_version_of_a_dated_stranger_joins_an_earlier_merge.md). |
+| An undated version of a stranger's chart joined an earlier merge. | [Fixed](undated_version_of_a_dated_stranger_joins_an_earlier_merge.md), also for [a merge that is made anew](merge_that_is_made_anew_takes_a_later_stranger.md). |
 | The restored erasure of one who left a registry gets a new deadline. | [Fixed](restored_erasure_of_one_who_left_a_registry_gets_a_new_deadline.md). |
 | A chart that had lost its only merge regained it under `--as-of`. | [Fixed](chart_that_lost_its_only_merge_regains_it_under_as_of.md). |
 | An export that undid a merge erased the stranger. | [Fixed](export_that_undoes_a_merge_erases_the_stranger_under_as_of.md). |

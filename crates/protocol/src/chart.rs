@@ -185,6 +185,13 @@ pub struct Evidence {
     /// See [`LinkChange::is_limited`](crate::LinkChange::is_limited).
     pub is_limited: bool,
     /// With the chart's own id, the [time](Assertion::updated_s) of its last version. With a copied number,
-    /// that of the version which brought it, unless an earlier release took that version.
+    /// that of the version which brought it, unless an earlier release took that version, or a merge by
+    /// that number was ever undone.
     pub updated_s: Option<u32>,
+}
+
+impl Evidence {
+    /// The time of a copied number by which its chart was merged and then unmerged. Anybody may have got
+    /// the number between two merges, so the time of the second cannot show that a chart had it first.
+    pub(crate) const UNDONE_S: u32 = u32::MAX;
 }

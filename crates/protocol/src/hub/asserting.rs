@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 
-use super::chart_versions::{admit, dispute_corrected, time_of, traits_after_erasure};
+use super::chart_versions::{
+    admit, dispute_corrected, remember_undone_merge, time_of, traits_after_erasure,
+};
 use super::entry_builder::{EntryBuilder, LinkReply};
 use super::limited_linking::Sender;
 use super::linking::Attempt;
@@ -147,6 +149,7 @@ impl<'a> EntryBuilder<'a> {
                 .state
                 .has_birth_of_erased(&attempt.graph, chart, [stated]);
         let mut note = |attempt: &mut Attempt, number, before: Option<Evidence>, new: Evidence| {
+            let new = remember_undone_merge(before, new);
             // A feed that repeats what an admin has said takes nothing from its weight.
             let is_repeat = before.is_some_and(|before| {
                 let is_limited = before.is_limited && new.is_limited;

@@ -127,3 +127,15 @@ pub(super) fn time_of(
         _ => stated_s.filter(|&time_s| time_s > LONG_AGO_S),
     }
 }
+
+/// What to keep of the `new` word on a number, so that it shows for good whether a merge by it was undone.
+pub(super) fn remember_undone_merge(before: Option<Evidence>, mut new: Evidence) -> Evidence {
+    let is_undone = |before: Evidence| {
+        before.updated_s == Some(Evidence::UNDONE_S)
+            || before.relation == Merged && new.relation != Merged
+    };
+    if !new.is_local && before.is_some_and(is_undone) {
+        new.updated_s = Some(Evidence::UNDONE_S);
+    }
+    new
+}

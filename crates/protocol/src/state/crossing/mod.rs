@@ -16,7 +16,9 @@ use itertools::{Itertools, iproduct};
 
 use super::{Carrier, Effort, Graph, State, ends};
 use crate::Relation::{Former, Merged, Number, Own};
-use crate::{CARRIERS_MAX, LinkState, PERSON_IDENTIFIERS_MAX, Pseudonym, SiteId, Vocabulary};
+use crate::{
+    CARRIERS_MAX, Evidence, LinkState, PERSON_IDENTIFIERS_MAX, Pseudonym, SiteId, Vocabulary,
+};
 
 /// An erasure crosses no further number once it has this many identifiers, and leaves drafts instead.
 /// That is a dozen numbers at each of forty hospitals.
@@ -255,7 +257,7 @@ impl<'a> Search<'a> {
             && match times_s {
                 // The chart may have had the number once before, so its first word says too little.
                 Some((carried_s, merged_s)) => {
-                    carried_s > merged_s
+                    (carried_s > merged_s || merged_s == Evidence::UNDONE_S)
                         && since(other).max(Some(other.evidence.position)) > since(merge)
                 }
                 None => since(other) > since(merge),

@@ -1,8 +1,6 @@
-"""Anna's chart names a merged duplicate by her national number. A clerk then types that number on Bob's chart. One later version of hers has it as a plain number, and the next as a merge again. Erasing her erases him.
+"""Anna's chart names a merged duplicate by her national number. A clerk then types that number on Bob's chart. One later version of hers has it as a plain number, and the next as a merge again.
 
-It breaks promises 38 and 67.
-The cause is that the merge gets a new time, by which he had the number first (crates/protocol/src/hub/chart_versions.rs).
-It would be right for his chart to wait in a draft. With `control`, her chart is sent only once."""
+By promises 38 and 67, erasing her must not erase him. With `control`, her chart is sent only once."""
 
 import sys
 
