@@ -142,6 +142,7 @@ impl Args {
         }
         self.settle(&export.faults)?;
         let charts = Assertions::new(&export, as_of, &naming, &known)?;
+        charts.ensure_understood(site).await?;
         systems.extend(charts.systems());
         let charts = match fix_forms(site, &known, &systems).await? {
             Some(known) => Assertions::new(&export, as_of, &naming, &known)?,
