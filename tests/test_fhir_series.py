@@ -338,8 +338,7 @@ def test_a_series_may_be_named_by_its_parent_folder(hospital: Hospital) -> None:
 
 @pytest.mark.parametrize("pattern", ["*.ndjson", "all.ndjson"])
 @pytest.mark.parametrize("has_log", [False, True])
-@OPEN_BUG
-def test_named_files_have_the_time_of_their_log_or_of_several_manifests(
+def test_named_files_beside_a_log_or_manifests_replace_nothing(
     hospital: Hospital, has_log: bool, pattern: str
 ) -> None:
     old = hospital.download(1, {}, BOTH) if has_log else hospital.export(1, "$export", BOTH)
@@ -347,17 +346,26 @@ def test_named_files_have_the_time_of_their_log_or_of_several_manifests(
     if not has_log:
         (old / "manifest-2.json").write_text((old / "manifest.json").read_text())
     assert hospital.load(hospital.export(2, "$export", [*BOTH, pulse("anna", 1, 90)])) == (0, 3)
-    demand(hospital.load(*old.glob(pattern), "--fhir-replace") == (1, 3))
+    assert hospital.load(*old.glob(pattern), "--fhir-replace") == (1, 3)
+
+
+def test_resources_below_their_manifest_replace_only_with_a_time(hospital: Hospital) -> None:
+    old = hospital.export(1, "$export", BOTH)
+    (old / "output").mkdir()
+    file = (old / "all.ndjson").rename(old / "output/all.ndjson")
+    assert hospital.load(hospital.export(2, "$export", [*BOTH, pulse("anna", 1, 90)])) == (0, 3)
+    for path in [file, file.parent, old]:
+        assert hospital.load(path, "--fhir-replace") == (1, 3)
+    assert hospital.load(file, "--fhir-replace", "--as-of", at(3)) == (0, 2)
 
 
 @pytest.mark.parametrize("query", ["", f"?_since={at(1)}"])
-@OPEN_BUG
 def test_the_files_of_a_series_in_one_folder_stay_apart(hospital: Hospital, query: str) -> None:
     folder = hospital.export(1, "$export", BOTH)
     for file in list(hospital.export(2, f"$export{query}", [pulse("anna", 0, 90)]).iterdir()):
         file.rename(folder / f"later-{file.name}")
     assert hospital.load(folder / "all.ndjson", folder / "later-all.ndjson") == (0, 2)
-    demand(hospital.load(folder / "all.ndjson", "--fhir-replace") == (1, 2))
+    assert hospital.load(folder / "all.ndjson", "--fhir-replace") == (1, 2)
 
 
 def test_unchanged_labels_follow_a_start_that_moves_back(hospital: Hospital) -> None:

@@ -65,6 +65,33 @@ pub fn list_exports(paths: &[PathBuf], labels: &Path) -> Result<Vec<Vec<PathBuf>
     Ok(exports)
 }
 
+/// Refuses to replace from `paths` that leave a manifest or a log nearby unread.
+///
+/// A replacement without a time counts as the newest, although that file may say that it is old. Nothing
+/// shows which files it is about, so it cannot date them either.
+pub fn ensure_no_time_is_hidden(paths: &[PathBuf], exports: &[Vec<PathBuf>]) -> Result<()> {
+    let mut searched = BTreeSet::new();
+    for path in paths {
+        let mut files = exports.iter().flatten();
+        if path.is_dir() && files.any(|file| file.starts_with(path) && describes_export(file)) {
+            continue;
+        }
+        // Some downloads put the resources into a folder below the manifest.
+        let levels = if path.is_dir() { 1 } else { 2 };
+        for folder in fs::canonicalize(path)?.ancestors().skip(1).take(levels) {
+            ensure!(
+                !(searched.insert(folder.to_owned()) && has_description(folder)),
+                "the manifest or log in {} does not date {}, so --fhir-replace could remove newer \
+                 records. Name each export by the folder that has its manifest, or give the \
+                 export's own transactionTime with --as-of",
+                folder.display(),
+                path.display()
+            );
+        }
+    }
+    Ok(())
+}
+
 fn has_description(folder: &Path) -> bool {
     let entries = fs::read_dir(folder).into_iter().flatten().flatten();
     let mut files = entries.map(|entry| entry.path());

@@ -15,7 +15,7 @@ use tamsin_records::{PatientId, Row, Stay};
 
 use super::charts::Assertions;
 use super::earlier_links;
-use super::exports::{ensure_whole, list_exports};
+use super::exports::{ensure_no_time_is_hidden, ensure_whole, list_exports};
 use super::ids::fix_forms;
 use super::overview;
 use crate::exit::Exit;
@@ -114,6 +114,9 @@ impl Args {
         )
         .await?;
         let exports = list_exports(paths, labels)?;
+        if self.fhir_replace && as_of.is_none() {
+            ensure_no_time_is_hidden(paths, &exports)?;
+        }
         let mut export = read_export(&exports, &table, &mapping, &naming)?;
         report_what_is_skipped(&export);
         ensure_whole(&export, self.fhir_partial, self.fhir_replace)?;
