@@ -30,11 +30,19 @@ pub fn exports_among(files: Vec<PathBuf>) -> Result<Vec<Vec<PathBuf>>, ExportErr
         let folder = file.ancestors().find(|folder| folders.contains(folder));
         exports.entry(folder).or_default().push(file.clone());
     }
-    let exports = Vec::from_iter(exports.into_values());
-    for export in &exports {
-        if Download::described_in(export)?.as_of().is_none() {
+    let (logs, others): (Vec<_>, Vec<_>) = exports
+        .into_values()
+        .partition(|part| part.iter().all(|file| is_log(file)));
+    let (first_log, mut exports) = (others.len(), Vec::<(_, Vec<PathBuf>)>::new());
+    for (place, part) in others.into_iter().chain(logs).enumerate() {
+        let Some(time) = Download::described_in(&part)?.as_of() else {
             return Ok(vec![files]);
+        };
+        // A log that lies apart is about the export of its time. If there is none, it is an export without files.
+        match exports.iter_mut().find(|(other, _)| *other == time) {
+            Some((_, export)) if place >= first_log => export.extend(part),
+            _ => exports.push((time, part)),
         }
     }
-    Ok(exports)
+    Ok(exports.into_iter().map(|(_, export)| export).collect())
 }
