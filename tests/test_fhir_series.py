@@ -575,3 +575,12 @@ def test_a_result_from_just_before_since_is_not_a_stays_beginning(hospital: Hosp
         hospital.load(medical, hospital.export(12, f"Group/surgical/$export?_since={at(10)}", results))
         == (1, 0)
     )
+
+
+def test_another_groups_part_of_an_export_undoes_no_retraction(hospital: Hospital) -> None:
+    (parent := hospital.folder / "parts").mkdir()
+    hospital.export(1, "Group/medical/$export", stay("anna")).rename(parent / "medical")
+    hospital.export(3, "Group/surgical/$export", stay("bob")).rename(parent / "surgical")
+    retracted = [BOTH[0], encounter("anna", "entered-in-error"), *BOTH[2:]]
+    assert hospital.load(hospital.export(2, "$export", retracted)) == (0, 1)
+    assert hospital.load(parent) == (1, 1)

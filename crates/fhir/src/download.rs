@@ -167,6 +167,9 @@ pub(crate) struct Download {
     losses: BTreeMap<PathBuf, Vec<usize>>,
 }
 
+/// See [`Download::times_by_folder`].
+pub(crate) type FolderTimes = BTreeMap<PathBuf, Timestamp>;
+
 /// What a line of an export held.
 pub(crate) struct Taken {
     /// The type of the resource, if Tamsin reads that type.
@@ -388,15 +391,21 @@ impl Download {
 
     /// The time up to which the manifests or logs say that the export has every change.
     pub fn as_of(&self) -> Option<Timestamp> {
-        let time_of = |(_, taken, request): (_, &str, Option<&str>)| {
-            let taken: Timestamp = taken.parse().ok()?;
-            Some(
-                request
-                    .and_then(asked_until)
-                    .map_or(taken, |until| until.min(taken)),
-            )
-        };
-        self.stated_times().filter_map(time_of).min()
+        self.times_by_folder().into_values().min()
+    }
+
+    /// The same for each folder that has a manifest or a log. They differ if several requests make up the export.
+    pub fn times_by_folder(&self) -> FolderTimes {
+        let mut times = FolderTimes::new();
+        for (path, taken, request) in self.stated_times() {
+            if let (Some(folder), Ok(taken)) = (path.parent(), taken.parse::<Timestamp>()) {
+                let until = request.and_then(asked_until);
+                let time = until.map_or(taken, |until| until.min(taken));
+                let earliest = times.entry(folder.into()).or_insert(time);
+                *earliest = time.min(*earliest);
+            }
+        }
+        times
     }
 
     /// Each sign that the export is not whole.
