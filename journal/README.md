@@ -921,7 +921,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [An audit failed an honest site after a damaged trail was restored](audit_fails_an_honest_site_after_a_damaged_trail_backup.md)
 - [A site of d5d8d780 took `--nothing-restored` for consent](nothing_restored_at_an_earlier_site_consents_to_a_recovery.md)
 - [A hung etcd member passed for one that was catching up](hung_member_passes_for_receiving.md)
-- [A series with logs refuses a corrected label after the upgrade (open)](series_with_logs_refuses_a_corrected_label_after_the_upgrade.md)
+- [A series with logs refused a corrected label after the upgrade](series_with_logs_refuses_a_corrected_label_after_the_upgrade.md)
 - [The status said to start a site that was running](status_says_to_start_a_running_site.md)
 - [Members of two etcd clusters waited for ever](members_of_two_etcd_clusters_wait_for_ever.md)
 - [One hub's old snapshot made a sound hub give its member up](old_snapshot_of_one_hub_makes_a_sound_hub_give_up.md)

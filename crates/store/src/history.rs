@@ -179,6 +179,8 @@ pub(crate) struct Revision {
     /// The stay changes a cell without showing that it knows what the cell has been through. It may
     /// be only a part of the stay, or older than what is stored.
     pub is_blind: bool,
+    /// It shows fewer versions of some cell than the site has seen, whether or not it changes that cell.
+    pub lacks_versions: bool,
     /// How many stored values it removes.
     pub values_removed: u64,
     encounter: u128,
@@ -228,6 +230,7 @@ impl Chart {
                 let is_removed = old.is_some() && new.is_none();
                 let is_unproven = old != new && !(has_old && restarted + shown > seen);
                 revision.is_blind |= is_unproven && !is_taken_back;
+                revision.lacks_versions |= restarted + shown < seen;
                 revision.values_removed += u64::from(is_removed);
 
                 // After one correction, no part of the former series has the stored value and ends in another.

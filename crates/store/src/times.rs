@@ -75,7 +75,17 @@ impl StayTimes {
 
     /// The latest time of any hour's measurements.
     pub fn latest(&self) -> Option<u64> {
-        self.whole_ms.max(self.hours.0.values().max().copied())
+        self.latest_but_for(&BTreeSet::new())
+    }
+
+    /// The same, without the times that these `hours` have of their own.
+    pub fn latest_but_for(&self, hours: &BTreeSet<u32>) -> Option<u64> {
+        let others = self
+            .hours
+            .0
+            .iter()
+            .filter(|(hour, _)| !hours.contains(hour));
+        self.whole_ms.max(others.map(|(_, &time_ms)| time_ms).max())
     }
 
     /// The time under which to note a change that states none. It is later than the loads that came

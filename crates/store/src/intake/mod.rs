@@ -9,7 +9,7 @@ use tamsin_records::{MEASUREMENT_COUNT, Row, Stay};
 
 use crate::chart::Chart;
 use crate::dates::SentDate;
-use crate::history::{cell, of_hour};
+use crate::history::{Revision, cell, of_hour};
 use crate::join::{SentHour, WholeLoad};
 use crate::times::{AsOf, StayTimes, is_later, may_replace};
 
@@ -177,8 +177,12 @@ impl Chart {
         let (stored, mut times) = (self.stay(encounter), self.times(encounter));
         let changes = Changes::between(stored, &revision.rows);
         let are_labels_moved = changes.do_labels_follow_values(stored, sent);
+        let labelled = match changes.of_values.is_empty() && !is_vouched_for {
+            true => times_for_labels(&revision, &times, as_of),
+            false => as_of,
+        };
         if changes.have_older_values(&times, as_of)
-            || changes.have_older_labels(&times, as_of, is_vouched_for || are_labels_moved)
+            || changes.have_older_labels(&times, labelled, is_vouched_for || are_labels_moved)
         {
             return Err(StayRefusal::Outdated);
         }
@@ -252,7 +256,7 @@ impl Chart {
         self.note_labelling(
             encounter,
             WholeLoad {
-                as_of,
+                as_of: labelled,
                 is_vouched_for,
             },
         );
@@ -395,6 +399,19 @@ impl Changes {
             None => was_replaced || is_later(times.of_values(hour), as_of.values_ms),
         })
     }
+}
+
+/// The times by which to judge the labels of a whole stay whose `revision` changes no value.
+///
+/// Its measurements are not outdated if it shows all their versions, and only the corrected hours have
+/// a later time. A load that stated none has dated those by its arrival.
+fn times_for_labels(revision: &Revision, times: &StayTimes, mut as_of: AsOf) -> AsOf {
+    let corrected = BTreeSet::from_iter(revision.versions.keys().map(|&(_, hour)| hour));
+    let is_up_to_date = as_of.values_ms >= times.latest_but_for(&corrected);
+    if as_of.values_ms.is_some() && is_up_to_date && !revision.lacks_versions {
+        as_of.values_ms = as_of.values_ms.max(times.latest());
+    }
+    as_of
 }
 
 /// A whole stay's hours, and the rows at its end that stand for retractions.

@@ -1,10 +1,6 @@
-"""Release d5d8d780 has loaded a full export and an increment that corrects a pulse. Both have a download's log and no manifest.
-After the upgrade, the same series with a corrected label is refused as outdated.
+"""A series with logs and no manifests that d5d8d780 has loaded must take a corrected label after the upgrade (promise 126).
 
-It breaks promise 126.
-The cause is that this release read no time from logs, and dated the correction by its arrival (`have_older_labels` in crates/store/src/intake/mod.rs).
-It would be right to take the label.
-
+Its increment corrects a pulse, which that release dated by its arrival.
 With `control`, this release makes the first load too."""
 
 from pathlib import Path
