@@ -653,7 +653,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [Erasing a stay named unrelated hospitals as unsure](erasing_a_stay_names_unrelated_hospitals.md)
 - [An alias that two stays shared dropped out after a recovery](shared_alias_drops_out_after_a_recovery.md)
 - [`--fhir-replace` refuses the newest of separate exports of results (open)](replacement_refuses_separate_exports_of_results.md)
-- [A stay that d5d8d780 dated by an export of Patients refuses its own series (open)](stay_dated_by_an_export_of_patients_refuses_its_own_series.md)
+- [A stay that d5d8d780 dated by an export of Patients refused its own series](stay_dated_by_an_export_of_patients_refuses_its_own_series.md)
 - [A retraction got another selection's time](retraction_in_a_second_selection_gets_the_firsts_time.md)
 - [A late increment made the whole series outdated](late_increment_makes_the_whole_series_outdated.md)
 - [Fresh Patients let an old export undo a retraction](fresh_patients_let_an_old_export_undo_a_retraction.md)

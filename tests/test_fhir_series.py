@@ -584,3 +584,13 @@ def test_another_groups_part_of_an_export_undoes_no_retraction(hospital: Hospita
     retracted = [BOTH[0], encounter("anna", "entered-in-error"), *BOTH[2:]]
     assert hospital.load(hospital.export(2, "$export", retracted)) == (0, 1)
     assert hospital.load(parent) == (1, 1)
+
+
+def test_fresh_patients_bring_back_no_replaced_label(hospital: Hospital) -> None:
+    full, old = hospital.export(1, "$export", BOTH), hospital.labels.read_text()
+    assert hospital.load(full) == (0, 2)
+    hospital.labels.write_text(old.replace("e-anna,", f"e-anna,{at(1)}"))
+    assert hospital.load(hospital.export(2, "$export", BOTH)) == (0, 2)
+    hospital.labels.write_text(old)
+    people = hospital.export(3, "$export?_type=Patient", BOTH[::3])
+    assert hospital.load(full, people) == hospital.load(full, people, "--fhir-replace") == (1, 2)
