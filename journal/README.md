@@ -645,7 +645,8 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [Two headers or trailers were erased as patients](two_headers_or_trailers_are_erased_as_patients.md)
 - [A deleted Encounter's date kept the alarm on after a resend](deleted_encounters_date_keeps_the_alarm_after_its_series_is_sent_again.md)
 - [An hour that was emptied before a fresh start refuses the new series](hour_emptied_before_a_fresh_start_refuses_the_new_series.md) (open)
-- [Replaced labels return with a moved start](replaced_labels_return_with_a_moved_start.md) (open)
+- [Replaced labels returned with a moved start](replaced_labels_return_with_a_moved_start.md)
+- [Replaced labels return after a moved start was loaded](replaced_labels_return_after_a_moved_start_was_loaded.md) (open)
 - [A start that moves back by minutes refuses unchanged labels](start_that_moves_back_by_minutes_refuses_unchanged_labels.md) (open)
 - [A resent removal with another date keeps the alarm on](resent_removal_with_another_date_keeps_the_alarm_for_good.md) (open)
 - [A retraction that came first keeps the alarm on after a resend](retraction_that_came_first_keeps_the_alarm_after_its_series_is_sent_again.md) (open)

@@ -181,7 +181,9 @@ impl Chart {
             true => times_for_labels(&revision, &times, as_of),
             false => as_of,
         };
+        let are_labels_in_doubt = !is_vouched_for && as_of.labels_ms.is_none();
         if changes.have_older_values(&times, as_of)
+            || (are_labels_in_doubt && changes.had_replaced_onset(stored, sent, &times))
             || changes.have_older_labels(&times, labelled, is_vouched_for || are_labels_moved)
         {
             return Err(StayRefusal::Outdated);
@@ -381,6 +383,28 @@ impl Changes {
         };
         let mut hours = self.of_labels.intersection(&self.of_values).peekable();
         hours.peek().is_some() && hours.all(is_shown)
+    }
+
+    /// Whether the versions that were `sent` give the stored values an onset that has been replaced. That
+    /// shows old labels even if the stay's start has moved since.
+    ///
+    /// A version has the label of the last start under which it counted, so only hours that change can tell.
+    fn had_replaced_onset(&self, stored: &[Row], sent: &[Row], times: &StayTimes) -> bool {
+        let had_label = |held: &Row, label: bool| {
+            let versions = of_hour(sent, held.hour).iter();
+            let mut same = versions
+                .filter(|row| !values_differ(Some(held), Some(row)))
+                .peekable();
+            self.of_values.contains(&held.hour)
+                && same.peek().is_some()
+                && same.all(|row| is_septic(row) == label)
+        };
+        let is_replaced = |first| first != onset(stored) && times.former_onsets.contains(&first);
+        stored.windows(2).any(|pair| {
+            had_label(&pair[0], false)
+                && had_label(&pair[1], true)
+                && is_replaced(Some(pair[1].hour))
+        })
     }
 
     /// Whether the load states an earlier time than that of a value which it would change.

@@ -1,11 +1,9 @@
-"""An onset is corrected from hour 12 to hour 16. An increment then moves the stay's start by two hours. The
-job is run with the OLD labels. It exits with 0, and the replaced onset is back.
+"""An onset is corrected from hour 12 to hour 16. An increment that moves the stay's start by two hours is then
+loaded with those labels. A later run with the OLD labels exits with 0, and the replaced onset is back.
 
-Promise 126; ehr-integration.md: a load "refuses a stay whose labels go back to ones that the site has
-replaced, as those of an older file do".
-Cause: `former_onsets` (store/src/times.rs) are hours from the old start, and are not moved with it.
-Right: refuse. The versions that are sent show the stored values with other labels than the stored ones,
-and those have a former onset.
+It breaks promise 126.
+The cause is that `former_onsets` (store/src/times.rs) are hours from a start that the site does not keep.
+It would be right to refuse the stay.
 
 d5d8d780 has it too. With `control`, the start does not move."""
 
@@ -29,6 +27,7 @@ def check() -> str:
     )
     need(load(c, full, anna=at(12))[0] == load(c, full, anna=at(16))[0] == 0, "the correction did not load")
     monday = export(c, "monday", 44, since(20), person("anna", 0 if CONTROL else -2))
+    need(load(c, full, monday, anna=at(16))[0] == 0, "the increment did not load")
     need(load(c, full, monday, anna=at(12))[0] != 0, "BUG: the old labels undid the correction (exit 0)")
     return "ok"
 
