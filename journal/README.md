@@ -849,6 +849,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [The rest of an interrupted list needed no second person](interrupted_registry_list_needs_no_second_person.md)
 - [An interrupted list was said to have erased nobody](interrupted_registry_send_says_it_erased_nobody.md)
 - [Cancelling one of two drafts dropped an erased patient from a registry](cancelled_older_draft_drops_erased_patient_from_registry.md)
+- [The console saved a gateway's page as the certificate](console_saves_a_gateways_page_as_the_certificate.md)
 - [The console dropped a stay's second case](console_drops_second_case_of_a_stay.md)
 - [A preview called a lost stay erased](preview_says_all_stays_are_erased_while_one_is_missing.md)
 - [Sorted ids in two groups were refused, even from Python](sorted_ids_in_two_groups_are_refused.md)

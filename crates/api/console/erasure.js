@@ -4,7 +4,7 @@ import { caveat, hasOpenAddendum, supplement } from "./addenda.js";
 import { beforeAndAfter } from "./chain.js";
 import { callout, download, duration, facts, fold, h, meter, moment, openDialog, plural, show } from "./dom.js";
 import { draftLink } from "./draft.js";
-import { HOSPITALS_SHOWN, ask, attempt, hospitalName, keepFresh, personName, request } from "./site.js";
+import { FOREIGN_PAGE, HOSPITALS_SHOWN, ask, attempt, hospitalName, keepFresh, personName, request } from "./site.js";
 
 const AT_RISK_MS = 24 * 3_600_000;
 
@@ -166,6 +166,7 @@ function certificateButtons(id) {
 
 /** A link could not carry the token, so the page is fetched and printed from a hidden frame. */
 function printPage(html) {
+  if (!html.includes("<title>Certificate of erasure ")) throw new Error(FOREIGN_PAGE);
   document.querySelector("iframe")?.remove();
   const frame = h("iframe", { srcdoc: html, title: "Printable certificate", tabindex: -1, onload: () => frame.contentWindow.print() });
   document.querySelector("dialog").append(frame);

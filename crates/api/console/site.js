@@ -7,6 +7,7 @@ const REFRESH_MS = 1000;
 const SLOW_MS = 4000;
 /** After this long without the beginning of an answer, the page gives up. */
 const PATIENCE_MS = 60_000;
+export const FOREIGN_PAGE = "the site does not answer, and something in front of it sent a page of its own";
 
 export const session = {
   /** Who is signed in, and with which roles. */
@@ -43,7 +44,11 @@ export async function request(path, body, token = session.token, patienceMs = PA
     redirect: "error",
     signal: patience.signal,
   }).catch(() => Promise.reject(Object.assign(new Error("the site does not answer"), { isUnconfirmed: Boolean(body) }))).finally(() => clearTimeout(timer));
-  if (response.ok) return response;
+  if (response.ok) {
+    const isPage = /^text\/html/i.test(response.headers.get("Content-Type"));
+    if (isPage && !path.endsWith(".html")) throw Object.assign(new Error(FOREIGN_PAGE), { isUnconfirmed: Boolean(body) });
+    return response;
+  }
   const { status } = response;
   // A proxy in front of the site answers with a page of its own.
   const problem = await response.json().catch(() => null);
