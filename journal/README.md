@@ -850,6 +850,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [An interrupted list was said to have erased nobody](interrupted_registry_send_says_it_erased_nobody.md)
 - [Cancelling one of two drafts dropped an erased patient from a registry](cancelled_older_draft_drops_erased_patient_from_registry.md)
 - [The console saved a gateway's page as the certificate](console_saves_a_gateways_page_as_the_certificate.md)
+- [Signing out left the list in another tab for the next person](signing_out_leaves_the_list_in_another_tab_for_the_next_person.md)
 - [The console dropped a stay's second case](console_drops_second_case_of_a_stay.md)
 - [A preview called a lost stay erased](preview_says_all_stays_are_erased_while_one_is_missing.md)
 - [Sorted ids in two groups were refused, even from Python](sorted_ids_in_two_groups_are_refused.md)

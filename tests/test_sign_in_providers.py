@@ -6,7 +6,7 @@ import threading
 
 import pytest
 from browsing import press, review
-from identity_provider import ANN, begin, expect_refusal, sign_in, start_button
+from identity_provider import ANN, NAMESAKE, begin, expect_refusal, sign_in, start_button
 from joserfc import jwt
 from joserfc.jwk import RSAKey
 from playwright.sync_api import expect
@@ -96,3 +96,16 @@ def test_a_list_outlasts_a_session_and_its_certificate_has_names(hospital, brows
         expect(printed).to_contain_text(words)
     text = printed.text_content()
     assert "oidc:" not in text and text.count("site-1") == text.count("St Mary's (site-1)")
+
+
+def test_a_list_is_not_kept_for_another_person(hospital, browser):
+    page = sign_in(browser(), hospital(), ANN)
+    press(page, "link", "Erase")
+    page.get_by_label("Patient ids").fill("MRN-1")
+    page.context.clear_cookies()
+    expect(page.get_by_text("Your list is kept")).to_be_visible()
+    with page.expect_popup() as tab:
+        start_button(page).click()
+    tab.value.get_by_role("button", name=NAMESAKE).click()
+    expect(page.locator("#caller")).to_have_attribute("title", f"Recorded as oidc:{NAMESAKE}")
+    expect(page.get_by_label("Patient ids")).to_have_value("")

@@ -14,6 +14,9 @@ const main = document.querySelector("main");
 const recordsAlert = document.getElementById("records-alert");
 let leaving = new AbortController();
 
+/** An access token does not say whose it is, and its replacement may have another name. */
+const areTwoPeople = (one, other) => one.name !== other.name && [one, other].every(({ name }) => name.startsWith("oidc:"));
+
 async function enter(caller) {
   const signedOut = new AbortController();
   const frame = document.querySelectorAll("nav, #account");
@@ -26,7 +29,7 @@ async function enter(caller) {
     leaveReview();
     window.onhashchange = null;
     for (const element of [...frame, recordsAlert]) element.hidden = true;
-    signedIn(main, { refusal, hasList: hasList() }).then(enter);
+    signedIn(main, { refusal, hasList: hasList() }).then((next) => (areTwoPeople(caller, next) ? location.reload() : enter(next)));
   };
   const refresh = () => learnNames().then(({ drafts, implausible_records, registry_departures }) => {
     showDepartureCount(registry_departures);

@@ -9,6 +9,12 @@ const SLOW_MS = 4000;
 const PATIENCE_MS = 60_000;
 export const FOREIGN_PAGE = "the site does not answer, and something in front of it sent a page of its own";
 
+// All tabs share a person's session. A tab that waits for a sign-in may have a list too.
+const signOuts = new BroadcastChannel("tamsin.sign-outs");
+signOuts.onmessage = ({ data: { wasShared } }) => {
+  if (!session.token && (wasShared || !session.caller)) location.reload();
+};
+
 export const session = {
   /** Who is signed in, and with which roles. */
   caller: null,
@@ -24,6 +30,7 @@ export const session = {
   async signOut() {
     // A session that has ended already needs no signing out.
     if (!session.token) await request("/console/sign-out", {}).catch((error) => error.status === 401 || Promise.reject(error));
+    signOuts.postMessage({ wasShared: !session.token });
     session.forget();
     location.reload();
   },
