@@ -194,6 +194,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [A hub's memory grew with every load](hub_growth.md)
 - [`records_missing` stayed true after a full resend](records_missing_never_clears.md)
 - [Every welcome lists all of a site's erased stays](attack-on-stays-and-registries.md#what-is-left)
+- [The console does not count another hospital's overdue draft](console_does_not_count_another_hospitals_overdue_draft.md)
 - [Which limits have no fix, and why?](limits-without-a-fix.md)
 - [Does every open bug have a test that shows it?](showing-the-open-bugs.md)
 
@@ -851,6 +852,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [Cancelling one of two drafts dropped an erased patient from a registry](cancelled_older_draft_drops_erased_patient_from_registry.md)
 - [The console saved a gateway's page as the certificate](console_saves_a_gateways_page_as_the_certificate.md)
 - [Signing out left the list in another tab for the next person](signing_out_leaves_the_list_in_another_tab_for_the_next_person.md)
+- [The console said that nothing was late while a draft was overdue](console_says_nothing_is_late_while_a_requests_draft_is_overdue.md)
 - [The console dropped a stay's second case](console_drops_second_case_of_a_stay.md)
 - [A preview called a lost stay erased](preview_says_all_stays_are_erased_while_one_is_missing.md)
 - [Sorted ids in two groups were refused, even from Python](sorted_ids_in_two_groups_are_refused.md)

@@ -94,12 +94,17 @@ async function showAddenda(place, network) {
     rows(erasures, network)));
 }
 
-function backlogTiles({ backlog, as_of }, { drafts }) {
-  const { overdue, blocked, open, complete, oldest_accepted_at } = backlog;
+function backlogTiles({ backlog, as_of }, { drafts, drafts_overdue }) {
+  const { overdue, addenda_overdue, blocked, open, complete, oldest_accepted_at } = backlog;
   const oldest = open && duration(Math.max(0, Date.parse(as_of) - Date.parse(oldest_accepted_at)));
   const waiting = [open && `the oldest for ${oldest}`, drafts && `besides ${plural(drafts, "draft")} to decide`].filter(Boolean);
+  const late = overdue + drafts_overdue + addenda_overdue;
+  const kinds = [
+    drafts_overdue && plural(drafts_overdue, "draft"),
+    addenda_overdue && `${count(addenda_overdue)} of the addenda`,
+  ].filter(Boolean).join(" and ");
   return [
-    tile("Overdue", count(overdue), overdue ? "past their 72 hours" : "nothing is late", overdue ? "bad" : "plain"),
+    tile("Overdue", count(late), late ? `past their 72 hours${kinds && `, counting ${kinds}`}` : "nothing is late", late ? "bad" : "plain"),
     tile("Blocked", count(blocked), blocked ? "waiting for a hospital that is away" : "nothing is held up", blocked ? "warn" : "plain"),
     tile("Open", count(open), waiting.join(", ") || "nothing is waiting"),
     tile("Closed", count(complete), "erased, or held by nobody"),
