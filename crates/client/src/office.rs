@@ -47,6 +47,12 @@ impl Client {
         self.post("/v1/erasures/preview", &exposed(patients)).await
     }
 
+    /// Fails if a request to erase would be refused for these ids or this reference.
+    pub async fn check_erasures(&self, question: &PreviewRequest) -> Result<(), Error> {
+        let request = self.request(Method::POST, "/v1/erasures/preview?check_only=true");
+        self.send(request.json(question)).await.map(drop)
+    }
+
     /// The patients that a file lists, or its faults. The columns with the `ignored` headings are
     /// left out.
     pub async fn read_list(&self, file: Vec<u8>, ignored: &[String]) -> Result<PatientList, Error> {

@@ -197,6 +197,8 @@ async fn request(
     args: &Args,
 ) -> Result<Vec<Pseudonym>> {
     let (mut ids, mut drafts, mut count) = (Vec::new(), Vec::new(), 0);
+    let checked = preview::check_later_parts(site, patients, args.reference.as_deref()).await;
+    checked.context("nothing was erased")?;
     let needs_approval = preview::parts_need_approval(site, patients).await;
     let mut draft_only = needs_approval.context("nothing was erased")?;
     for some in patients.chunks(IDS_MAX) {

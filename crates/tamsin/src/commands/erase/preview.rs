@@ -2,8 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::Result;
-use tamsin_client::shapes::{Allowance, Forecast, IDS_MAX, PatientPreview, Preview};
+use anyhow::{Context, Result};
+use tamsin_client::shapes::{
+    Allowance, Forecast, IDS_MAX, PatientPreview, Preview, PreviewRequest,
+};
 use tamsin_client::{Client, retry};
 use tamsin_protocol::Pseudonym;
 use tamsin_records::PatientId;
@@ -33,6 +35,25 @@ pub async fn fetch(site: &Client, patients: &[PatientId]) -> Result<Preview> {
         whole.patients.extend(part.patients);
     }
     Ok(whole)
+}
+
+/// Fails if the site would refuse the ids or the reference of a part after the first. The first is
+/// checked by being sent.
+pub async fn check_later_parts(
+    site: &Client,
+    patients: &[PatientId],
+    reference: Option<&str>,
+) -> Result<()> {
+    for (part, some) in patients.chunks(IDS_MAX).enumerate().skip(1) {
+        let question = PreviewRequest {
+            patient_ids: some.iter().map(|id| id.expose().into()).collect(),
+            reference: reference.map(String::from),
+        };
+        let first = part * IDS_MAX + 1;
+        let checked = retry(PATIENCE, || site.check_erasures(&question)).await;
+        checked.with_context(|| format!("in the part that begins at entry {first} of the list"))?;
+    }
+    Ok(())
 }
 
 /// Whether a list goes in several parts, and needs a second person as a whole. The site rules on each
