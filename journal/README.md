@@ -195,6 +195,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [`records_missing` stayed true after a full resend](records_missing_never_clears.md)
 - [Every welcome lists all of a site's erased stays](attack-on-stays-and-registries.md#what-is-left)
 - [The console does not count another hospital's overdue draft](console_does_not_count_another_hospitals_overdue_draft.md)
+- [Sign-in fails over ES512, or over a claim that the site does not use](sign_in_fails_over_es512_or_a_field_that_the_site_does_not_use.md)
 - [Which limits have no fix, and why?](limits-without-a-fix.md)
 - [Does every open bug have a test that shows it?](showing-the-open-bugs.md)
 

@@ -6,6 +6,7 @@ import threading
 
 import pytest
 from browsing import press, review
+from flask import request
 from identity_provider import ANN, NAMESAKE, begin, expect_refusal, sign_in, start_button
 from joserfc import jwt
 from joserfc.jwk import RSAKey
@@ -109,3 +110,13 @@ def test_a_list_is_not_kept_for_another_person(hospital, browser):
     tab.value.get_by_role("button", name=NAMESAKE).click()
     expect(page.locator("#caller")).to_have_attribute("title", f"Recorded as oidc:{NAMESAKE}")
     expect(page.get_by_label("Patient ids")).to_have_value("")
+
+
+def test_the_access_tokens_lifetime_may_be_text(hospital, provider, browser):
+    @provider.app.after_request
+    def write_as_text(response):
+        if request.path == "/oauth2/token":
+            response.set_data(json.dumps(response.get_json() | {"expires_in": "3599"}))
+        return response
+
+    sign_in(browser(), hospital(), ANN)

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use axum::http;
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+use futures_util::TryFutureExt;
 use futures_util::future::BoxFuture;
 use http_body_util::{BodyExt, Limited};
 use openidconnect::core::{
@@ -173,8 +174,20 @@ impl<'a> AsyncHttpClient<'a> for Provider {
     type Future = BoxFuture<'a, io::Result<HttpResponse>>;
 
     fn call(&'a self, request: HttpRequest) -> Self::Future {
-        Box::pin(self.send(request))
+        Box::pin(self.send(request).map_ok(without_lifetime))
     }
+}
+
+/// Some providers write the access token's lifetime as text, which the library refuses. The site does
+/// not use that token, and the ID token has an expiry of its own.
+fn without_lifetime(reply: HttpResponse) -> HttpResponse {
+    reply.map(|body| match serde_json::from_slice(&body) {
+        Ok(Value::Object(mut fields)) => {
+            fields.remove("expires_in");
+            Value::Object(fields).to_string().into_bytes()
+        }
+        _ => body,
+    })
 }
 
 /// A token may name further audiences, such as the client's project. Any of those might have asked
