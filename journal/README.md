@@ -855,6 +855,8 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [Signing out left the list in another tab for the next person](signing_out_leaves_the_list_in_another_tab_for_the_next_person.md)
 - [The console said that nothing was late while a draft was overdue](console_says_nothing_is_late_while_a_requests_draft_is_overdue.md)
 - [A long list's reference kept an id, and the list was erased in part](long_lists_reference_keeps_an_id_and_the_list_is_erased_in_part.md)
+- [The Python client stored a period as an hour](python_client_stores_a_period_as_an_hour.md)
+- [Two of the Python client's refusals could not be unpickled](python_refusals_cannot_be_unpickled.md)
 - [The console dropped a stay's second case](console_drops_second_case_of_a_stay.md)
 - [A preview called a lost stay erased](preview_says_all_stays_are_erased_while_one_is_missing.md)
 - [Sorted ids in two groups were refused, even from Python](sorted_ids_in_two_groups_are_refused.md)

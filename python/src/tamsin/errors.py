@@ -36,6 +36,9 @@ class ApprovalRequired(TamsinError):
         self.drafts = list(drafts)
         self.erasures = list(erasures)
 
+    def __reduce__(self) -> tuple[object, ...]:
+        return type(self), (str(self), self.drafts), vars(self)
+
 
 class DraftsRefused(TamsinError):
     """Some drafts were not decided. `reasons` says why, by draft. `erasures` has the requests that the others made."""
@@ -45,3 +48,6 @@ class DraftsRefused(TamsinError):
         super().__init__(f"{len(reasons)} of the drafts could not be decided, such as {draft}: {reason}")
         self.reasons = dict(reasons)
         self.erasures = list(erasures)
+
+    def __reduce__(self) -> tuple[object, ...]:
+        return type(self), (self.reasons, self.erasures), vars(self)
