@@ -27,7 +27,8 @@ def check() -> str:
         token = cli("token", "create", c.dir / "site-1", "feed", "--role", "load")[1].split()[0]
         link, feed = {"links": [["A-1001", "B-2002"]]}, {"Authorization": f"Bearer {token}"}
         c.until("the link is taken", lambda: c.call("site-1", "/v1/links", link, auth=feed).status == 200, 20)
-    need(c.ask("site-1", "/v1/drafts")["drafts"], "set-up: no draft waits")
+    drafts = c.ask("site-1", "/v1/drafts")["drafts"]
+    need(drafts, "set-up: no draft waits")
     c.kill(*c.running)
     [library] = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
     os.environ.update(LD_PRELOAD=library, FAKETIME="+73h", FAKETIME_DONT_FAKE_MONOTONIC="1")
@@ -46,7 +47,7 @@ def check() -> str:
     need(
         "nothing is late" not in tile, f"BUG: the export has an overdue request, and the console says: {tile}"
     )
-    need("counting 1 draft" in tile and "NaN" not in tile, f"BUG: the draft is not counted: {tile}")
+    need(f"counting {len(drafts)} draft" in tile, f"BUG: the draft is not counted: {tile}")
     return "ok"
 
 

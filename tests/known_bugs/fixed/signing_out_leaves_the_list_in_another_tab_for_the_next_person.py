@@ -33,10 +33,7 @@ def sign_in(tab, name):
 def check() -> str:
     logging.disable(logging.WARNING)
     expect.set_options(timeout=30_000)
-    users = [
-        oidc_provider_mock.User(sub=name, claims={"name": name, "groups": ["office"]})
-        for name in ("Ann", "Bob")
-    ]
+    users = [oidc_provider_mock.User(sub="Ann", claims={"name": "Ann", "groups": ["office"]})]
     provider = make_server("127.0.0.1", 0, oidc_provider_mock.app(user_claims=users), threaded=True)
     threading.Thread(target=provider.serve_forever, daemon=True).start()
     c = Cluster(1, 1)
@@ -62,11 +59,13 @@ def check() -> str:
         used.locator("#sign-out").click()
         for tab in (first, second):
             expect(tab.get_by_role("button", name=SIGN_IN)).to_be_visible()
-        sign_in(used, "Bob")
-        expect(first.locator("#caller")).to_have_text("Bob")
+        # Going to the provider's page would itself wipe the list, so the next person brings a token.
+        first.get_by_text("I have a token instead").click()
+        first.get_by_label("Access token").fill(c.auth["site-1"]["Authorization"].split()[1])
+        first.keyboard.press("Enter")
         first.get_by_role("link", name="Erase", exact=True).click()
         shown = first.get_by_label("Patient ids").input_value()
-    need(not shown, f"BUG: Ann has signed out, and Bob is shown her list: {shown}")
+    need(not shown, f"BUG: Ann has signed out, and the next person is shown her list: {shown}")
     return "ok"
 
 
