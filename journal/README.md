@@ -874,6 +874,12 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [Taking a label back with `--as-of` restores an undone merge](label_taken_back_with_as_of_restores_an_undone_merge.md)
 - [An undated version of a stranger's chart joined an earlier merge](undated_version_of_a_dated_stranger_joins_an_earlier_merge.md)
 - [A merge that was made anew took a later stranger](merge_that_is_made_anew_takes_a_later_stranger.md)
+- [A true duplicate was doubted once its chart was completed](true_duplicate_is_doubted_once_its_chart_is_completed.md)
+- [An old export under `--as-of` dropped a date of birth, and a stranger was erased](old_export_under_as_of_drops_a_date_of_birth_and_erases_a_stranger.md)
+- [A lost cancellation of a list of three joined two strangers](lost_cancellation_of_a_list_of_three_joins_two_strangers.md)
+- [A first merge under `--as-of` was never followed if the chart had that number](first_merge_under_as_of_is_never_followed_if_the_chart_had_that_number.md)
+- [The assumed time of a merge made a later stranger its duplicate](assumed_time_of_a_merge_makes_a_later_stranger_its_duplicate.md)
+- [An assumed time counted towards a request's 50,000 ids](assumed_time_counts_towards_a_requests_50000_ids.md)
 - [The restored erasure of one who left a registry gets a new deadline](restored_erasure_of_one_who_left_a_registry_gets_a_new_deadline.md)
 - [A chart that had lost its only merge regained it under `--as-of`](chart_that_lost_its_only_merge_regains_it_under_as_of.md)
 - [An export that undid a merge erased the stranger](export_that_undoes_a_merge_erases_the_stranger_under_as_of.md)

@@ -324,7 +324,10 @@ impl LinkChange {
             }
             LinkAction::Rehearse(_, lists) => lists.iter().map(|list| list.len().max(1)).sum(),
             LinkAction::Cancel(links) => links.len(),
-            LinkAction::Assert(charts) => charts.iter().map(|chart| 1 + chart.others.len()).sum(),
+            LinkAction::Assert(charts) => charts
+                .iter()
+                .map(|chart| 1 + chart.numbers_and_merges())
+                .sum(),
         }
     }
 

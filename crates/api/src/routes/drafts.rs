@@ -512,13 +512,15 @@ async fn cancel_links(app: &App, who: &str, position: Position, shown: Shown) ->
             shown.confirm(&id, &[], &review.patients())?;
         }
         let mut event = Event::new(Action::DraftCancelled, who).about(waiting_ends(&links));
-        let ends = |WaitingLink { link, .. }: &WaitingLink| {
+        let of_the_list = app.site.links_of_draft(position).await?;
+        let taken_back = links.iter().map(|each| each.link).chain(of_the_list);
+        let ends = taken_back.unique_by(|link| link.ends).map(|link| {
             [0, 1].map(|end| Identifier {
                 pseudonym: link.ends[end],
                 system: link.systems[end],
             })
-        };
-        event.link_call = Some(LinkCall::of_cancellation(links.iter().map(ends).collect()));
+        });
+        event.link_call = Some(LinkCall::of_cancellation(ends.collect()));
         app.office.record(event.of_draft(&id)).await?;
     } else if app.site.links_of_draft(position).await?.is_empty() {
         let approved = app.office.approved_links(&id);

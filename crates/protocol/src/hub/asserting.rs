@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use itertools::Itertools;
 
 use super::chart_versions::{
-    admit, dispute_corrected, remember_undone_merge, time_of, traits_after_erasure,
+    admit, dispute_corrected, remember_loss, time_of, traits_after_erasure,
 };
 use super::entry_builder::{EntryBuilder, LinkReply};
 use super::limited_linking::Sender;
@@ -27,7 +27,7 @@ const CARRIERS_EVER_MAX: usize = 16 * CARRIERS_MAX;
 /// Whether only the ledger's order will say which charts had the copied number that `chart` names in a merge.
 fn has_undated_merge_by_number(chart: &Assertion) -> bool {
     let is_by_number = |other: &Asserted| other.relation == Relation::Merged && !other.is_local;
-    chart.updated_s.is_none() && chart.others.iter().any(is_by_number)
+    (chart.updated_s.is_none() || chart.has_assumed_time()) && chart.others.iter().any(is_by_number)
 }
 
 impl<'a> EntryBuilder<'a> {
@@ -119,7 +119,7 @@ impl<'a> EntryBuilder<'a> {
         let hospital = self.state.governance().original(sender.author.site);
         let mut earlier = self.said_by(attempt, sender, chart);
         let is_erased = self.is_erased(chart);
-        let stated_s = assertion.updated_s;
+        let sent = assertion;
         let Some(assertion) = &admit(assertion, &earlier, is_erased) else {
             return Ok(None);
         };
@@ -149,7 +149,7 @@ impl<'a> EntryBuilder<'a> {
                 .state
                 .has_birth_of_erased(&attempt.graph, chart, [stated]);
         let mut note = |attempt: &mut Attempt, number, before: Option<Evidence>, new: Evidence| {
-            let new = remember_undone_merge(before, new);
+            let new = remember_loss(before, new);
             // A feed that repeats what an admin has said takes nothing from its weight.
             let is_repeat = before.is_some_and(|before| {
                 let is_limited = before.is_limited && new.is_limited;
@@ -224,7 +224,7 @@ impl<'a> EntryBuilder<'a> {
                 names_person: asserted.names_person,
                 is_local: asserted.is_local,
                 is_limited: sender.is_limited,
-                updated_s: time_of(asserted, before, assertion, stated_s),
+                updated_s: time_of(asserted, before, assertion, sent),
             };
             note(attempt, number, before, evidence);
             if is_carried_word_due {
