@@ -198,6 +198,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [Sign-in fails over ES512, or over a claim that the site does not use](sign_in_fails_over_es512_or_a_field_that_the_site_does_not_use.md)
 - [Which limits have no fix, and why?](limits-without-a-fix.md)
 - [Does every open bug have a test that shows it?](showing-the-open-bugs.md)
+- [A switch to shared members that another hospital lacks stops predictions](switch_to_shared_members_that_another_hospital_lacks_stops_predictions.md)
 
 ### Suspects, and attacks on the fixes
 
@@ -874,6 +875,8 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [Taking a label back with `--as-of` restores an undone merge](label_taken_back_with_as_of_restores_an_undone_merge.md)
 - [An undated version of a stranger's chart joined an earlier merge](undated_version_of_a_dated_stranger_joins_an_earlier_merge.md)
 - [A merge that was made anew took a later stranger](merge_that_is_made_anew_takes_a_later_stranger.md)
+- [An audit whose worker was killed exited as if the site had failed](audit_whose_worker_is_killed_exits_as_if_the_site_had_failed.md)
+- [The audit of a copy signed a failure after a later load](audit_of_a_copy_signs_a_failure_after_a_later_load.md)
 - [A true duplicate was doubted once its chart was completed](true_duplicate_is_doubted_once_its_chart_is_completed.md)
 - [An old export under `--as-of` dropped a date of birth, and a stranger was erased](old_export_under_as_of_drops_a_date_of_birth_and_erases_a_stranger.md)
 - [A lost cancellation of a list of three joined two strangers](lost_cancellation_of_a_list_of_three_joins_two_strangers.md)

@@ -171,6 +171,16 @@ impl Auditor<'_> {
             progress.inc_length(shards.iter().map(rows_of).sum());
             let (mut reading, standing) =
                 self.read(&plan, &shards, is_of_a_copy, &progress).await?;
+            let agrees = reading.files.faults().is_empty()
+                && reading.replays.iter().all(|replay| reading.agrees(replay));
+            ensure!(
+                agrees || !is_of_a_copy,
+                Exit::NeedsAttention(
+                    "no verdict: this folder differs from the ledger, but the site says that it runs \
+                     from another one. Audit the site's own folder, since a copy may only be outdated"
+                        .into()
+                )
+            );
             if standing != Standing::AtRest {
                 let mut replays = std::mem::take(&mut reading.replays);
                 replays
