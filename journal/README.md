@@ -623,6 +623,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [Named files brought in a folder that was not named](named_files_bring_in_a_folder_that_was_not_named.md)
 - [A narrow increment made an old full export the newest](narrow_increment_makes_an_old_full_export_the_newest.md)
 - [Named files still hid their manifest](named_files_still_hide_their_manifest.md) (open)
+- [A stay with too many hours, out of order, was loaded in part](stay_with_too_many_hours_in_any_order_is_loaded_in_part.md)
 - [Two full exports in one folder had the time of the older](parent_folder_of_full_exports_with_other_requests_is_one_old_export.md)
 - [A parent folder of exports was refused for a log that lay apart](parent_folder_of_exports_with_a_log_of_its_own_is_refused.md)
 - [A site of d5d8d780 refused assumed times, and nothing said why](earlier_site_refuses_assumed_times_without_the_cause.md)

@@ -183,13 +183,20 @@ pub fn check_files<'a>(
         Ok(())
     })?;
     if !disordered.is_empty() {
-        let mut contents = HashMap::new();
+        let (mut contents, mut distinct_hours) = (HashMap::new(), HashMap::new());
         scan_each(files, &schema, |row, record| {
             let stay = stay_of(row, record, &mut |_, _| ())?;
             let content = hasher.hash_one((record.row.values.map(f32::to_bits), record.row.label));
             let earlier = disordered
                 .contains(&stay)
                 .then(|| contents.insert((stay, record.row.hour), content));
+            if earlier == Some(None) {
+                let hours = distinct_hours.entry(stay).or_insert(0);
+                *hours += 1;
+                if *hours > STAY_HOURS_MAX {
+                    return Err(Error::StayTooLong);
+                }
+            }
             match earlier.flatten() {
                 Some(earlier) if earlier != content => {
                     Err(Fault::Contradicts.at(row, Column::Hour))
