@@ -25,6 +25,14 @@ const OTHER_STEMS: [&str; 7] = [
     "wedge",
     "intracranial",
 ];
+/// What monitors and flowsheets call those pressures.
+#[rustfmt::skip]
+const OTHER_ABBREVIATIONS: [&str; 16] = [
+    "pap", "mpap", "spap", "dpap", "papm", "paps", "papd", "pasp", "padp", "pcwp", "pawp", "paop", "cvp",
+    "rvsp", "lvedp", "icp",
+];
+/// "PA" is the pulmonary artery only before an English word. In Romance languages it is the arterial pressure.
+const WORDS_AFTER_PA: [&str; 4] = ["systolic", "diastolic", "mean", "pressure"];
 
 /// Whether `column` is a blood pressure, and one of a value's `concepts` puts it outside the arteries
 /// of the body.
@@ -36,10 +44,14 @@ pub(crate) fn is_other_pressure<'a>(
 }
 
 fn names_other_place(concept: &Concept) -> bool {
-    let has_stem = |text: &str| {
+    let has_such_word = |text: &str| {
         let text = text.to_lowercase();
-        let mut words = text.split(|c: char| !c.is_alphabetic());
-        words.any(|word| OTHER_STEMS.iter().any(|stem| word.starts_with(stem)))
+        let (words, mut previous) = (text.split(|c: char| !c.is_alphabetic()), "");
+        words.filter(|word| !word.is_empty()).any(|word| {
+            (std::mem::replace(&mut previous, word) == "pa" && WORDS_AFTER_PA.contains(&word))
+                || OTHER_ABBREVIATIONS.contains(&word)
+                || OTHER_STEMS.iter().any(|stem| word.starts_with(stem))
+        })
     };
     concept
         .codes_in(LOINC)
@@ -47,5 +59,5 @@ fn names_other_place(concept: &Concept) -> bool {
         || concept
             .codes_in(SNOMED)
             .any(|code| OTHER_SITES.contains(&code))
-        || concept.texts().any(has_stem)
+        || concept.texts().any(has_such_word)
 }
