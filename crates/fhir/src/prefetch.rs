@@ -181,7 +181,7 @@ impl ChartedStay {
                 return Err(WITHDRAWN_ENCOUNTER.into());
             }
             refuse_modifiers(&encounter.modifier_extension)?;
-            let by_context = is_asked_for.filter(|_| !encounter.subject.is_uuid());
+            let by_context = is_asked_for.filter(|_| !encounter.subject.is_opaque());
             stay.attribute(names(&encounter.subject, patient_id, &patient).or(by_context))?;
             if call.encounter_id.is_some() && sent_id.is_none() {
                 stay.caveats.insert(Caveat::Unattributed);
@@ -385,8 +385,8 @@ impl ChartedStay {
         for observation in observations {
             let filing = bounds.filing(observation);
             let is_of_patient = names(&observation.subject, bounds.patient_id, bounds.patient);
-            // A uuid that is not the patient's id may be a stranger's, whatever the encounter.
-            let by_encounter = filing == Filing::Own && !observation.subject.is_uuid();
+            // Another uuid or a contained Patient may be a stranger, whatever the encounter.
+            let by_encounter = filing == Filing::Own && !observation.subject.is_opaque();
             self.attribute(is_of_patient.or(by_encounter.then_some(true)))?;
             if !observation.is_withdrawn() {
                 let time = observation.time();

@@ -312,8 +312,13 @@ impl Reference {
         number.or_else(|| self.identifier.as_deref().cloned())
     }
 
-    pub(crate) fn is_uuid(&self) -> bool {
-        matches!(self.target(), Some(Target::Uuid(_)))
+    /// Whether it names a resource by a uuid or as a contained one, which shows nothing of who that is.
+    pub(crate) fn is_opaque(&self) -> bool {
+        let is_contained = self
+            .reference
+            .as_ref()
+            .is_some_and(|url| url.starts_with('#'));
+        is_contained || matches!(self.target(), Some(Target::Uuid(_)))
     }
 
     /// The id in `Patient/7`, `https://ehr.example/Patient/7` or `Patient/7/_history/2`.
