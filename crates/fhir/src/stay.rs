@@ -211,7 +211,13 @@ fn care_throughout(encounter: &Encounter, visited: &[(&Whereabouts, Care)]) -> C
     });
     // An Encounter that is a part of another is one unit's, so moves within it are between its beds.
     let is_one_units = encounter.part_of.encounter().is_some() && !has(Care::Other);
+    let has_left = |(entry, _): &(&Whereabouts, Care)| {
+        let is_early = |left: Moment| encounter.end().is_none_or(|end| left.precedes(end));
+        entry.period.end().is_some_and(is_early)
+    };
+    let mut intensive = visited.iter().filter(|(_, care)| *care == Care::Intensive);
     match care_during(encounter) {
+        _ if has(Care::Intensive) && intensive.all(has_left) => Care::Other,
         _ if has_moved && !is_one_units && (has(Care::Other) || has(Care::Unknown)) => Care::Other,
         _ if has(Care::Intensive) => Care::Intensive,
         Care::Unknown if has(Care::Other) => Care::Other,
