@@ -623,6 +623,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [Named files brought in a folder that was not named](named_files_bring_in_a_folder_that_was_not_named.md)
 - [A narrow increment made an old full export the newest](narrow_increment_makes_an_old_full_export_the_newest.md)
 - [Named files still hid their manifest](named_files_still_hide_their_manifest.md) (open)
+- [A card dropped a panel's contained results in silence](card_drops_a_panels_contained_results_in_silence.md)
 - [A card counted the hours after intensive care whose period had only an end](card_counts_hours_after_intensive_care_whose_period_has_only_an_end.md)
 - [A card took a contained Patient's reading for the patient's own](card_takes_a_contained_patients_reading_for_the_patients_own.md)
 - [A card took a pressure named PAP or CVP for the blood pressure](card_takes_a_pressure_named_pap_or_cvp_for_the_blood_pressure.md)

@@ -37,6 +37,12 @@ impl Readings {
     pub fn of(mapping: &Mapping, observation: &Observation) -> Self {
         let mut readings = Self::default();
         let time = observation.time().and_then(|time| time.instant);
+        if observation.contains_results() {
+            let name = observation.code.name();
+            readings
+                .skipped
+                .push(format!("the results that are contained in {name}"));
+        }
         for given in mapping.values(observation) {
             let Some(rule) = mapping.rule(observation, given.code) else {
                 readings.skipped.push(match mapping.suspects(given.code) {

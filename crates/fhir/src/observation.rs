@@ -39,6 +39,14 @@ pub struct Observation {
     component: Vec<Component>,
     #[serde(default)]
     pub(crate) has_member: Vec<IgnoredAny>,
+    contained: Option<Lenient<Vec<Contained>>>,
+}
+
+/// A resource within an Observation.
+#[derive(PartialEq, Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Contained {
+    resource_type: Option<String>,
 }
 
 /// The value of an observation, or of one of its components.
@@ -152,6 +160,12 @@ impl Observation {
                 is_qualified: self.is_qualified() || !component.modifier_extension.is_empty(),
             }
         })
+    }
+
+    /// Whether other Observations lie within it, as a panel's results may. Those are not read.
+    pub(crate) fn contains_results(&self) -> bool {
+        let mut resources = self.contained.iter().filter_map(Lenient::read).flatten();
+        resources.any(|resource| resource.resource_type.as_deref() == Some("Observation"))
     }
 
     fn is_qualified(&self) -> bool {

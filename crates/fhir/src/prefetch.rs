@@ -73,6 +73,8 @@ pub enum Caveat {
     OutsideStay,
     /// Something was left out that might have been one of the model's measurements.
     Unrecognised,
+    /// Observations within another were left out.
+    Contained,
 }
 
 impl Caveat {
@@ -119,6 +121,10 @@ impl Caveat {
                 "outside_stay",
                 "Left out: recent results of another encounter, or from before this stay's start \
                  or after its end.",
+            ),
+            Self::Contained => (
+                Doubt::UNREADABLE_CODE,
+                "Left out: results that are contained in another Observation.",
             ),
             Self::Unrecognised => (
                 Doubt::UNREADABLE_CODE,
@@ -458,6 +464,9 @@ impl ChartedStay {
         caveat: Option<Caveat>,
     ) -> Vec<(Column, &'a str)> {
         let mut suspected = Vec::new();
+        if observation.contains_results() {
+            self.caveats.insert(Caveat::Contained);
+        }
         for value in mapping.values(observation) {
             if mapping.rule(observation, value.code).is_some() {
                 self.caveats.extend(caveat);
