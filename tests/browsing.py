@@ -6,7 +6,7 @@ import shutil
 
 import pytest
 from federation import PATIENCE_SECONDS, ROOT, tamsin
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import Page, expect, sync_playwright
 
 expect.set_options(timeout=1000 * PATIENCE_SECONDS)
 
@@ -70,6 +70,14 @@ def local(federation):
     net.persist("site-1", "/v1/links", json={"links": [["100234", "site-2|B-77120"]]})
     net.settle()
     return net
+
+
+def intercept_requests(page: Page) -> None:
+    """Call this before the page loads, if the test will mock a reply. It also blocks other hosts.
+
+    The first route turns interception on, and a page that has loaded already can get one more request past it.
+    """
+    page.context.route(re.compile(r"^https://(?!localhost|127\.0\.0\.1)"), lambda route: route.abort())
 
 
 def token_of(net, name, role="erase"):

@@ -2,13 +2,13 @@
 
 import base64
 import json
-import re
 import shutil
 import threading
 
 import oidc_provider_mock
 import pytest
 import requests
+from browsing import intercept_requests
 from federation import PATIENCE_SECONDS
 from flask import request
 from playwright.sync_api import expect, sync_playwright
@@ -106,9 +106,7 @@ def browser():
             page.set_default_timeout(1000 * PATIENCE_SECONDS)
             page.on("pageerror", lambda error: faults.append(error))
             # The provider's page takes its style from the internet.
-            page.context.route(
-                re.compile(r"^https://(?!localhost|127\.0\.0\.1)"), lambda route: route.abort()
-            )
+            intercept_requests(page)
             return page
 
         yield new_page

@@ -11,6 +11,7 @@ from browsing import (
     NORTHFIELD,
     downloaded,
     fact,
+    intercept_requests,
     press,
     region,
     review,
@@ -189,6 +190,7 @@ def test_a_search_gives_no_strangers_status_to_a_number_that_begins_a_request_id
 
 
 def test_a_long_list_is_a_draft_until_a_second_person_approves_it(page, local):
+    intercept_requests(page)
     patients = [str(100_240 + patient) for patient in range(7)]
     drafts = page.get_by_role("link", name=re.compile("^Drafts"))
     sign_in(page, local, token_of(local, "ann"))
@@ -395,6 +397,7 @@ def test_the_audit_trail_is_paged_and_exported_without_patient_ids(page, net):
 
 
 def test_a_blocked_request_stays_first_among_100_000(page, net):
+    intercept_requests(page)
     before = [f"MRN-old-{number}" for number in range(50_000)]
     net.erase("site-1", before, wait="complete")
     net.kill("site-3")

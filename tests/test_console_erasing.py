@@ -3,7 +3,19 @@
 import re
 
 import pytest
-from browsing import downloaded, fact, press, region, review, rows_of, shoot, sign_in, tile, token_of
+from browsing import (
+    downloaded,
+    fact,
+    intercept_requests,
+    press,
+    region,
+    review,
+    rows_of,
+    shoot,
+    sign_in,
+    tile,
+    token_of,
+)
 from federation import Federation, eventually, tamsin
 from playwright.sync_api import Page, expect
 
@@ -39,6 +51,7 @@ def test_forward_never_confirms_a_list_that_was_changed(page, local):
 
 
 def test_pressing_twice_sends_one_request(page, local):
+    intercept_requests(page)
     sign_in(page, local, token_of(local, "ann"))
     review(page, ["100201"])
     held = []
@@ -158,6 +171,7 @@ def test_a_reference_is_refused_at_review_or_else_wraps(page, local):
 
 
 def test_signing_in_while_the_site_is_down_does_not_blame_the_token(page, federation):
+    intercept_requests(page)
     net = federation(1).start()
     page.goto(net.url("site-1"))
     page.get_by_label("Access token").fill(net.token("site-1"))
