@@ -14,6 +14,9 @@
 
 **The first lists of drafts** took room by the last known size, so after a restart or a sudden growth each fetched its links before it had room for them. Then 300 callers all got 503. Now one task fetches the links for everybody (`api/src/fetches.rs`), and a caller copies them only once it has room. A list waits for a fetch that began after it, so it can wait for two. [The script](../tests/known_bugs/fixed/first_lists_of_drafts_fetch_before_they_have_room.py) failed until then.
 
+That script's callers came close to their limit of 90 s, and passed it on a busy machine. The hub spent about 90% of its time on finding bridges, and read each person's links anew for each of its 32 waiting identifiers.
+A preview now keeps the last person that it has read. Side by side on 32 cores at a load of about 90, the lists then took 47 s, while the earlier program timed out. The script is unchanged.
+
 The identifiers that other links add to a listed draft are not counted. We wrote that, and dropped it since we could not show a fault: a site with 300 MiB to spare outlasted 300 callers, with 1,500 drafts of 30 identifiers each.
 
 **The first calls for certificates** did make such a site drop its connections, when 64 of them fetched 32 large ones each before any size was known. A call now keeps only about twice as much evidence as it has room for. If there is more, it lets go of all of it, waits for room and fetches it again.

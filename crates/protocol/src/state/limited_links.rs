@@ -69,6 +69,10 @@ struct Person {
     trusts_feeds: bool,
 }
 
+/// The last person whose bridges were looked for. It holds only for one graph, with the same pairs crossed.
+#[derive(Default)]
+pub(super) struct LastPerson(Option<Person>);
+
 impl Person {
     /// The pairs that an erasure of `start` must not follow on the word of `hospital` alone.
     fn bridges_by(&self, graph: &Graph, hospital: SiteId, start: Pseudonym) -> Vec<[Pseudonym; 2]> {
@@ -182,10 +186,21 @@ impl State {
         start: Pseudonym,
         crossed: &BTreeSet<[Pseudonym; 2]>,
     ) -> (BTreeSet<[Pseudonym; 2]>, BTreeSet<Pseudonym>) {
-        self.find_bridges(graph, start, crossed, self.lacks_a_member())
+        let last = &mut LastPerson::default();
+        self.find_bridges(graph, start, crossed, self.lacks_a_member(), last)
     }
 
-    /// Those of them that will still be bridges once a recovery has every hospital back, unless one of
+    /// The same as the ledger stands, with nothing crossed. Calls in a row about one person read that person once.
+    pub(super) fn written_bridges(
+        &self,
+        start: Pseudonym,
+        last: &mut LastPerson,
+    ) -> (BTreeSet<[Pseudonym; 2]>, BTreeSet<Pseudonym>) {
+        let (graph, crossed) = (self.links.graph(), BTreeSet::new());
+        self.find_bridges(&graph, start, &crossed, self.lacks_a_member(), last)
+    }
+
+    /// The pairs that will still be bridges once a recovery has every hospital back, unless one of
     /// those knows better.
     pub(super) fn lasting_bridges(
         &self,
@@ -194,7 +209,8 @@ impl State {
         crossed: &BTreeSet<[Pseudonym; 2]>,
     ) -> BTreeSet<[Pseudonym; 2]> {
         let find = |has_unknown_holders| {
-            self.find_bridges(graph, start, crossed, has_unknown_holders)
+            let last = &mut LastPerson::default();
+            self.find_bridges(graph, start, crossed, has_unknown_holders, last)
                 .0
         };
         match self.lacks_a_member() {
@@ -209,6 +225,7 @@ impl State {
         start: Pseudonym,
         crossed: &BTreeSet<[Pseudonym; 2]>,
         has_unknown_holders: bool,
+        LastPerson(last): &mut LastPerson,
     ) -> (BTreeSet<[Pseudonym; 2]>, BTreeSet<Pseudonym>) {
         if !graph.may_have_limited() {
             return Default::default();
@@ -218,7 +235,9 @@ impl State {
             false => graph
                 .reach_with_numbers(start, |link, _| !link.late || crossed.contains(&link.ends)),
         };
-        let person = self.person_of(graph, &reached, crossed, has_unknown_holders);
+        last.take_if(|person| !person.identifiers.keys().eq(&reached));
+        let person = last
+            .get_or_insert_with(|| self.person_of(graph, &reached, crossed, has_unknown_holders));
         let limited = person.edges.iter().filter(|(_, edge)| edge.is_limited);
         // The limit is counted for each hospital, so together they can exceed it, as with a
         // placeholder that they all use.

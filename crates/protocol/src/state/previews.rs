@@ -5,6 +5,7 @@ use std::rc::Rc;
 
 use itertools::Itertools;
 
+use super::limited_links::LastPerson;
 use super::outlooks::Holds;
 use super::{Carrier, Effort, Erasure, Hold, Located, State, ends};
 use crate::{
@@ -165,10 +166,11 @@ impl State {
     /// What erasing each of these now would find, or each of the first ones if their persons are large.
     pub fn previews(&self, pseudonyms: &[Pseudonym]) -> Vec<Preview> {
         let (mut remainders, mut work) = (Remainders::new(self), 0);
-        let effort = Effort::default();
+        let (effort, mut last) = (Effort::default(), LastPerson::default());
         let preview = |&pseudonym| {
             let has_room = work < PREVIEW_WORK_MAX && !effort.is_low();
-            has_room.then(|| self.preview(&effort, pseudonym, &mut remainders, &mut work))
+            has_room
+                .then(|| self.preview(&effort, pseudonym, &mut remainders, &mut last, &mut work))
         };
         pseudonyms.iter().map_while(preview).collect()
     }
@@ -204,11 +206,12 @@ impl State {
         effort: &Effort,
         asked: Pseudonym,
         remainders: &mut Remainders,
+        last: &mut LastPerson,
         work: &mut usize,
     ) -> Preview {
         let is_erased = |pseudonym| self.erasures.get(pseudonym).is_some();
         let mut linked = Vec::new();
-        let (bridges, judged) = self.bridges(&self.links.graph(), asked, &BTreeSet::new());
+        let (bridges, judged) = self.written_bridges(asked, last);
         let graph = self.graph_without(&bridges);
         let crossing = self.crossing(effort, &graph, asked, &is_erased);
         *work += judged
