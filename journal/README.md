@@ -763,6 +763,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [The judge of chaos took a refused load for a confirmed one](chaos_takes_a_refused_load_for_a_confirmed_one.md)
 - [An earlier release's audit accused an honest upgraded site](earlier_audit_fails_an_honest_upgraded_site.md)
 - [A lookup waited for an erasure that was complete](lookup_waits_for_an_erasure_that_is_complete.md)
+- [A waiting lookup after a recovery stalled the leader](waiting_lookup_after_a_recovery_stalls_the_leader.md)
 - [A hub that had been cut off was ready before it had read again](hub_is_ready_with_a_stale_ledger.md)
 - [An error of the records was taken for the machine's](error_of_the_records_is_taken_for_the_machines.md)
 - [Erasures stayed open when a learner's `build` or export raised](erasures_stay_open_when_build_or_export_raises.md)
@@ -939,6 +940,8 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [A returning roster stopped the leader while a hub was down](returning_roster_stops_the_leader_while_a_hub_is_down.md)
 - [A restore of every node undoes a removal (open)](restore_of_every_node_undoes_a_removal.md)
 - [A kept removal lost the removed hospital's erasures](kept_removal_silences_the_removed_hospitals_trail.md)
+- [An older backup of a trail overwrote later decisions](older_trail_backup_overwrites_the_later_decisions.md)
+- [The trail in the mirror did not keep a removal](trail_in_the_mirror_does_not_keep_a_removal.md)
 - [A kept removal dropped a withdrawal, and a stranger was erased](kept_removal_drops_a_withdrawal_and_erases_a_stranger.md)
 - [An earlier write-off ended a later loss](earlier_write_off_ends_a_later_loss_without_an_admin.md)
 - [An audit failed an honest site after a damaged trail was restored](audit_fails_an_honest_site_after_a_damaged_trail_backup.md)
