@@ -12,5 +12,8 @@
 
 **The cost.** An idle leader writes one more small entry after each completion or link. We have not measured that. If it dies just before that write and the keepers are down, that erasure gets 503 and counts as open until they are back.
 
+**What is left.** That refusal is an open bug. So is a wider one: no `Saved` is written until all hubs have been up together on this release, since an earlier one cannot read it. Until then a new leader without keepers refuses even old certificates.
+Both have an expected failure in `saved_before`. A script could show them only by chance or with an earlier release, since a new federation does not begin without all its hubs.
+
 **The tests.** `saved_before` in `crates/protocol`, which were seen to fail without the fix.
 [A script](../tests/known_bugs/fixed/new_leader_without_keepers_withholds_old_certificates.py) checks the fix on real processes.

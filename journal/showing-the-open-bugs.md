@@ -17,9 +17,10 @@ The entries below had none. Each still showed, and each script passed with its t
 | A link from a time of doubt becomes a draft. | `open_bugs` in `crates/protocol` |
 | A draft that is too large to judge sets a stranger aside. | The same |
 | A dishonest leader hides a fence from a site. | The same |
+| A dishonest leader's certificate lacks a holder. | The tests of certificates in `crates/proof` |
 
 ## Still without a test
 
-- A dishonest leader's certificate without a holder or an identifier. No unchanged program makes one.
-- A copy from before a write-off can reach [the first version after its restore](copy_from_before_a_write_off_is_trained_on.md). That is a race within the site.
+- A dishonest leader's certificate that lacks an identifier. No unchanged program makes one.
+- A copy from before a write-off can reach [the first version after its restore](copy_from_before_a_write_off_is_trained_on.md). That is a race within the site. Three runs with one patient, in which the welcome was held back for two seconds, did not show it.
 - A new leader's [slow welcomes among 400 hospitals](four-hundred-hospitals.md#open-a-new-leader-after-many-storms). The likely cause is [now bounded](welcome_lists_every_owed_erasure.md), but the run takes 500,000 erasures and has not been repeated, so promise 75 keeps its mark.

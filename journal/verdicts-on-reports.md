@@ -32,7 +32,7 @@ All of these were judged by reading.
 
 ## Open, and not attempted
 
-These need a dishonest member, and a design that we do not have. Only the hidden fence has an expected failure, in `open_bugs` of `crates/protocol`. [The security page](../docs/security.md) states them.
+These need a dishonest member, and a design that we do not have. Only two have an expected failure: the hidden fence in `open_bugs` of `crates/protocol`, and the missing holder in the tests of certificates in `crates/proof`. [The security page](../docs/security.md) states them.
 
 - **One dishonest leading hub** can certify an erasure without a holder by calling it unreachable, or with too few of a person's identifiers. It can also serve past a fence, or put an older contribution back. `--strict` catches the first. For the second, [each site could sign the links that it knows](the-list-is-the-hubs-word.md), which needs new stored state at sites and a second proof in each certificate.
 - **A dishonest hospital** can attest falsely until it is audited, claim to be too busy for an audit, or poison its members. An audit that cannot judge never exits with 0.

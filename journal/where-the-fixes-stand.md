@@ -55,11 +55,14 @@ They found most as strict as before, or stricter. Two that had become weaker are
 - All checks ran on 03f9cbbb. A test of series still expected a later laboratory export to leave both of a stay's times alone, although it had one of that stay's results. It now demands that only the newest time moves, as [that fix](retraction_in_a_second_selection_gets_the_firsts_time.md) intends.
 - All checks ran on e79c60db. A test of trimmed members failed through [the fallback layout](held_back_layout_takes_over_after_a_lost_disk.md), which is undone.
 - All checks ran on d0b70c3f, and only [the script of a new leader's certificates](new_leader_without_keepers_withholds_old_certificates.md) failed. **We have not proved why,** since it kept no reply or log, and 344 further runs passed.
-  Killing the leader just after the completion gave that refusal in 4 of 16 runs, which is the fix's stated cost. The script's later lookup closes that gap only if the request itself was answered as complete.
+  Killing the leader just after the completion gave that refusal in 4 of 16 runs, which is the fix's stated cost. The script now looks the erasure up once more after it is complete. By reading, the leader has written `Saved` when it answers that.
   It also did not wait for the third hub. Without that hub the leader's death ends the quorum, and the ledger may not yet hold the event `Saved`. The script now waits for every hub to vote, and prints the reply and the logs if it fails.
-  A second reader finds it as strict as before, and saw a gap in the product, which has no test yet. Until all hubs have been up together, no `Saved` is written, so a new leader without keepers refuses even old certificates.
-- All checks ran on 3ad9841e, and a browser test of signing in failed. It saw the dead site's error instead of its mocked 502. We guess that a mock for one use was removed while it answered, and have not proved that.
-  The mock now stays until its reply has been seen. The assertions are the same, and no second reader has seen the change.
+  A second reader finds it as strict as before, and saw a gap in the product, which now has an expected failure. Until all hubs have been up together, no `Saved` is written, so a new leader without keepers refuses even old certificates.
+- All checks ran on 3ad9841e, and a browser test of signing in failed. It saw the dead site's error instead of its mocked 502. We guessed that a mock for one use was removed while it answered, and let it stay. That guess was wrong.
+  In a small loop on a busy machine, 18 of 13,668 requests got past a mock for one use, and 44 of 11,312 past one that stayed. None of 49,734 did if any route had been set before the page loaded.
+  So the race lies in turning interception on. Every test that mocks a reply now does that first, with `intercept_requests`. The assertions are the same.
+- The expected failure of a long request of links is a race, but showed its bug in 24 of 24 runs on a busy machine, and gets three tries. It still did with the second call delayed by 5 s, and missed at 12 s.
+  We tried a proxy that held the request back, and dropped it: the same delay then gave a 503, which would fail the checks without a second try.
 - Simulator seeds 7674, 17930, 19854 and 100010601 failed when new messages changed their paths. The first two showed bugs, and the others errors of the oracle. All are mended.
 - An outside checker with overlapping faults passed on eb25058b with seed 83021, in 41,025 requests and 140 faults.
 - A chaos test failed once under load, through [a newcomer's false alarm](newcomer_says_records_missing_after_a_recovery.md).

@@ -7,7 +7,7 @@ import sys
 
 from common import erase, put, rows
 from harness import Cluster, need, run
-from lost_ledger_steps import reaches, within
+from lost_ledger_steps import reaches, status, within
 
 
 def check() -> str:
@@ -17,6 +17,8 @@ def check() -> str:
     put(c, "site-1", rows("MRN-patient", [1, 2]) + rows("MRN-other", [1, 2], hr=90))
     erasure = erase(c, "site-1", "MRN-patient")[0]["id"]
     need(reaches(c, "site-1", erasure, "complete", seconds=60), "set-up: not complete")
+    # The leader writes `Saved` after the first reply that says so, and before it answers a later call.
+    status(c, "site-1", erasure)
     c.settle()
     c.kill("site-2", "site-3")
     if "control" not in sys.argv:

@@ -491,12 +491,29 @@ fn hide_holder(roster: Roster, word: impl Fn(Word) -> Word) -> Result<Explanatio
     judge(evidence)
 }
 
+/// The roster that `site` had before it took the shared patient, and its signature on that.
+fn old_roster(site: SiteId) -> (Roster, Commitment) {
+    let mut old = Roster::new(site.0);
+    old.extend(&(20..30).map(|number| patient(number).0).collect::<Vec<_>>());
+    let signed = Commitment::sign(old.root(), site, ORIGIN, &signer(site));
+    (old, signed)
+}
+
+/// A strict expected failure for an open bug.
+#[test]
+#[should_panic(expected = "BUG")]
+fn a_hub_that_calls_a_holder_unreachable_cannot_drop_it() {
+    let (old, signed_once) = old_roster(SITES[2]);
+    assert!(
+        hide_holder(old, |_| Word::Silent(Some(signed_once))).is_err(),
+        "BUG: a certificate that lacks a holder verifies"
+    );
+}
+
 #[test]
 fn a_hub_that_signs_again_cannot_drop_a_holder() {
     let site = SITES[2];
-    let mut old = Roster::new(site.0);
-    old.extend(&(20..30).map(|number| patient(number).0).collect::<Vec<_>>());
-    let signed_once = Commitment::sign(old.root(), site, ORIGIN, &signer(site));
+    let (old, signed_once) = old_roster(site);
     let forged = Commitment::sign(old.root(), site, ORIGIN, &signer(HUB));
     let true_roster = story().state.member(site).unwrap().roster.clone();
 

@@ -58,3 +58,48 @@ fn a_count_waits_briefly_for_the_keepers_to_reach_a_new_leader() {
         assert_eq!(script.queries, [Query::Network]);
     }
 }
+
+fn gives_the_certificate(script: &mut Script) -> bool {
+    let query = Query::Proof(Wanted::Certificate(UNHELD));
+    reply_to(script, query, Answer::Proof(Default::default())) != Reply::Unkept
+}
+
+/// Completes an erasure, which every keeper saves.
+fn with_a_saved_erasure(mut past: Script) -> Script {
+    past.call(1, Call::erase([UNHELD]));
+    past.pass(200, &[1, 2, 3]);
+    assert!(gives_the_certificate(&mut past));
+    past
+}
+
+/// The tests that call this are strict expected failures for an open bug.
+fn require_the_certificate_from_a_successor(past: &Script) {
+    let mut script = past.successor();
+    script.hello_with_lease(1);
+    assert_eq!(script.status(UNHELD).unwrap().stage, Stage::Complete);
+    assert!(gives_the_certificate(&mut script), "BUG: it is refused");
+}
+
+#[test]
+#[should_panic(expected = "BUG")]
+fn a_certificate_outlasts_a_leader_that_dies_just_after_the_completion() {
+    let mut past = with_a_saved_erasure(Script::founded(3));
+    let is_note = |event: &Event| matches!(event, Event::Saved { .. });
+    let has_note = |entry: &Entry| entry.events.iter().any(is_note);
+    let last_note = past.entries.iter().rposition(has_note).unwrap();
+    past.entries.truncate(last_note);
+    require_the_certificate_from_a_successor(&past);
+}
+
+#[test]
+#[should_panic(expected = "BUG")]
+fn a_certificate_outlasts_its_leader_before_all_hubs_have_been_up_together() {
+    let mut leader = hub(1, 1, 3, true);
+    leader.set_vocabularies(&[]);
+    let mut past = Script::of(leader, &[]);
+    (1..=3).for_each(|site| past.hello(site, 0, None));
+    for site in 1..=3 {
+        past.call(site, Call::Vouch { excused: vec![] });
+    }
+    require_the_certificate_from_a_successor(&with_a_saved_erasure(past));
+}
