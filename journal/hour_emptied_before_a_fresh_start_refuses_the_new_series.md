@@ -6,6 +6,6 @@
 
 **The cause.** An emptied cell keeps the former series' count of versions.
 
-**It is open.** Restarting that count would let [the former series bring the retracted value back](fresh_start_lets_the_former_series_undo_a_correction.md). The site would have to be told as of when the stay is whole, beside its newest time. We have not built that.
+**It is open.** We tried restarting that count at a dated replacement, and the script then passed. But the former full export, with a later increment of other results, [brought the retracted pulse back](fresh_start_lets_the_former_series_undo_a_correction.md). That is worse than a refusal, so we left it out. The site would have to be told as of when the stay is whole, beside its newest time. We have not built that.
 
 **The test.** [An expected failure](../tests/known_bugs/inputs/hour_emptied_before_a_fresh_start_refuses_the_new_series.py).

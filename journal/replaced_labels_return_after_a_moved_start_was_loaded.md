@@ -6,6 +6,6 @@
 
 **The cause.** Former onsets are kept as hours from a start that the site does not keep. The same lets old labels in together with a move that changes no value around their onset.
 
-**It is open.** The site would have to store each onset's own time. Labels with `--as-of` are judged by that time.
+**It is open.** We tried refusing labels whose first versions have a former onset, and the script then passed. But former onsets count from different starts, so a later correction to a new onset was refused too. We left it out. The site would have to store each onset's own time. Labels with `--as-of` are judged by that time.
 
 **The test.** [An expected failure](../tests/known_bugs/inputs/replaced_labels_return_after_a_moved_start_was_loaded.py).
