@@ -180,6 +180,8 @@ One page for each: how it showed, its cause, the fix and its test, and what the 
 These are the README's [known issues](../README.md#known-issues). Most are fixed in part, and their pages say what remains.
 
 - [A restored erasure looks like a request that nobody made](restored_erasure_is_a_request_that_nobody_made.md)
+- [An erased patient was served before a restored trail was read](erased_patient_is_served_before_a_restored_trail_is_read.md)
+- [A restore of every node loses records without an alarm](restore_of_every_node_loses_records_without_an_alarm.md)
 - [Without a base, a storm's fence waits for members](members-travel-apart.md#what-it-gained)
 - [A new leader needed 20 s for its welcomes after many storms](four-hundred-hospitals.md#open-a-new-leader-after-many-storms)
 - [The system `MRN` joined two hospitals' patients](fhir_local_system_name_joins_hospitals.md)
@@ -942,6 +944,9 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [A kept removal lost the removed hospital's erasures](kept_removal_silences_the_removed_hospitals_trail.md)
 - [An older backup of a trail overwrote later decisions](older_trail_backup_overwrites_the_later_decisions.md)
 - [The trail in the mirror did not keep a removal](trail_in_the_mirror_does_not_keep_a_removal.md)
+- [A removed hospital could not write off, and stayed unsure for good](removed_hospital_cannot_write_off_and_stays_unsure_for_good.md)
+- [The restored erasure of a later patient said `not_found`](restored_erasure_of_a_later_patient_says_not_found.md)
+- [A holder's trail lost an erasure that a recovered ledger could not repeat](holders_trail_loses_an_erasure_that_a_recovered_ledger_cannot_repeat.md)
 - [A kept removal dropped a withdrawal, and a stranger was erased](kept_removal_drops_a_withdrawal_and_erases_a_stranger.md)
 - [An earlier write-off ended a later loss](earlier_write_off_ends_a_later_loss_without_an_admin.md)
 - [An audit failed an honest site after a damaged trail was restored](audit_fails_an_honest_site_after_a_damaged_trail_backup.md)

@@ -83,6 +83,10 @@ pub async fn serve(listener: TcpListener, site: Site) -> Result<(), Error> {
         _ = site.with_rules(|rules| rules.set_links_to_show(true)).await;
     }
     if site.may_have_gone_back() {
+        if office.has_outlasted_restore() {
+            let held = office.erased_patients();
+            _ = site.with_rules(|rules| rules.await_trail(held)).await;
+        }
         site.connect();
     }
     let sign_in =

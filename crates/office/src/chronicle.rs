@@ -197,6 +197,11 @@ impl Office {
         lock(&self.chronicle).is_checked
     }
 
+    /// This hospital's patients and stays whose erasure has its line.
+    pub fn erased_patients(&self) -> Vec<Pseudonym> {
+        lock(&self.chronicle).patients.iter().collect()
+    }
+
     /// Every gap that was ever marked, and every time that one could not be ruled out, oldest first.
     pub fn gaps(&self) -> Vec<Event> {
         lock(&self.chronicle).gaps.clone()

@@ -77,6 +77,7 @@ pub struct Office {
     chronicle: Arc<Mutex<Chronicle>>,
     mark: watch::Receiver<TrailMark>,
     has_links_to_show: Arc<AtomicBool>,
+    has_outlasted_restore: bool,
 }
 
 /// What became of a request to erase.
@@ -111,6 +112,8 @@ impl Office {
         }
         let mark = replicas.mark.subscribe();
         let has_links_to_show = Arc::clone(&replicas.returns.has_links_to_show);
+        let has_outlasted_restore =
+            replicas.returns.follows_restore && replicas.originals.last().is_some();
         let ((tasks, queue), (report, trouble)) = (mpsc::channel(), watch::channel(None));
         std::thread::Builder::new()
             .name("audit-trail".into())
@@ -124,6 +127,7 @@ impl Office {
             chronicle,
             mark,
             has_links_to_show,
+            has_outlasted_restore,
         })
     }
 

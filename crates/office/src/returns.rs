@@ -105,6 +105,11 @@ impl Office {
         .await
     }
 
+    /// Whether the trail was opened after a restore, and had events by then.
+    pub fn has_outlasted_restore(&self) -> bool {
+        self.has_outlasted_restore
+    }
+
     /// Whether a restored trail has changes to links, and has yet to be compared with the ledger.
     pub fn has_links_to_show(&self) -> bool {
         self.has_links_to_show.load(Ordering::SeqCst)

@@ -180,9 +180,9 @@ impl Driver {
         };
         let rules = &mut self.rules;
         // Unexplained patients may be among the missing ones, whom a backup can bring back. A removed
-        // site can neither load nor write off, so it gives records up by deleting them.
+        // site cannot load them again, so it gives records up by deleting them.
         let is_whole =
-            rules.is_caught_up() && !rules.records_missing() && !rules.has_unknown_loss();
+            rules.has_purged_all() && !rules.records_missing() && !rules.has_unknown_loss();
         if self.disk.engine.patients_unexplained() > 0 {
             rules.note_unexplained(possible);
         } else if is_whole || rules.is_removed() {

@@ -264,6 +264,16 @@ impl Site {
         self.with_rules(|rules| rules.has_unknown_loss()).await
     }
 
+    /// Puts patients whom the hospital once held back on its roster, without any record.
+    pub async fn enrol_again(&self, patients: &[Pseudonym]) -> Result<(), Error> {
+        for some in patients.chunks(CALL_PATIENTS_MAX) {
+            if let Outcome::Reply(refusal) = self.run(ClientRequest::Enrol(some.to_vec())).await? {
+                return Err(refusal.into());
+            }
+        }
+        Ok(())
+    }
+
     /// Gives up whatever the site may still lack of that loss.
     pub async fn write_off_unknown_loss(&self) -> Result<(), Error> {
         self.done(ClientRequest::WriteOffUnknownLoss).await
@@ -272,6 +282,9 @@ impl Site {
     /// Gives up for good what is missing of these patients. Says how many lacked
     /// something.
     pub async fn write_off(&self, pseudonyms: BTreeSet<Pseudonym>) -> Result<usize, Error> {
+        if self.with_rules(|rules| rules.is_removed()).await? {
+            return self.write_off_here(Vec::from_iter(pseudonyms)).await;
+        }
         let patients = pseudonyms
             .into_iter()
             .map(|pseudonym| (pseudonym, Vec::new()))
@@ -281,6 +294,41 @@ impl Site {
             .await?
             .holdings
             .len())
+    }
+
+    /// The ledger takes no checksum from a removed hospital, so only its own disk notes a write-off.
+    async fn write_off_here(&self, pseudonyms: Vec<Pseudonym>) -> Result<usize, Error> {
+        let mut count = 0;
+        for some in pseudonyms.chunks(CALL_PATIENTS_MAX) {
+            let some = some.to_vec();
+            let enrolled = self.with_rules(move |rules| rules.enrolled(&some)).await?;
+            let patients = enrolled.into_iter().map(|(pseudonym, confirmed)| Patient {
+                pseudonym,
+                stays: Vec::new(),
+                barred: BTreeSet::new(),
+                confirmed,
+            });
+            let patients = Vec::from_iter(patients);
+            let written = self.write(patients, LoadMode::WriteOff, AsOf::default());
+            let holdings = written.await?.holdings;
+            count += holdings.len();
+            self.done(ClientRequest::ConfirmHere(holdings)).await?;
+        }
+        Ok(count)
+    }
+
+    async fn write(
+        &self,
+        enrolled: Vec<Patient>,
+        mode: LoadMode,
+        as_of: AsOf,
+    ) -> Result<StoredLoad, Error> {
+        let (engine, entered) = (Arc::clone(&self.engine), self.loads.enter().await);
+        let loading = spawn_blocking(move || {
+            let _entered = entered;
+            engine.load_as(mode, as_of, enrolled)
+        });
+        Ok(loading.await.map_err(|_| Error::stopping())??)
     }
 
     /// Takes these stays, whose erasures are accepted, out of the checksums that the ledger has of their
@@ -385,13 +433,7 @@ impl Site {
                 .iter()
                 .for_each(|pseudonym| drop(patients.remove(pseudonym)));
 
-            let (engine, entered) = (Arc::clone(&self.engine), self.loads.enter().await);
-            let loaded = spawn_blocking(move || {
-                let _entered = entered;
-                engine.load_as(mode, as_of, enrolled)
-            })
-            .await
-            .map_err(|_| Error::stopping())??;
+            let loaded = self.write(enrolled, mode, as_of).await?;
             let confirmation = ClientRequest::Confirm(loaded.holdings.clone());
             self.done(confirmation).await?;
             total.add(loaded);

@@ -33,7 +33,13 @@ pub async fn run(app: App) {
     let mut marks = app.office.marks();
     loop {
         marks.mark_unchanged();
-        match follow(&app).await {
+        let was_connected = app.site.with_rules(|rules| rules.is_connected()).await;
+        let outcome = follow(&app).await;
+        // Neither a full disk nor hospitals that are down may keep a restored site from serving for good.
+        if outcome.is_err() && matches!(was_connected, Ok(true)) {
+            _ = lost_requests::let_site_serve(&app).await;
+        }
+        match outcome {
             // A removed hospital still follows its patients, but may add nothing to the ledger.
             Ok(()) | Err(Refusal::Site(Error::Removed)) => {
                 sleep(MARK_PERIOD).await;

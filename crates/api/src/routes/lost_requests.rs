@@ -41,6 +41,7 @@ pub async fn note(app: &App, witnessed: TrailMark) -> Result<()> {
     } else {
         look_for_listed_requests(app, witnessed, &mut LaterEvents::default()).await?;
     }
+    let_site_serve(app).await?;
     app.office.end_comparison().await?;
     is_checked.store(true, Ordering::SeqCst);
     Ok(())
@@ -77,6 +78,9 @@ async fn compare(app: &App, witnessed: TrailMark) -> Result<()> {
     }
     name_lost_requests(app, unwitnessed.after, &later).await?;
     if !lost.is_empty() {
+        // A disk that had not gone back too would have given these back. Once restored, they prove nothing.
+        let site = &app.site;
+        site.with_rules(|rules| rules.note_unknown_loss()).await?;
         restore(app, &lost, &later).await?;
     }
     claim_restored(app, &later.held).await?;
@@ -97,6 +101,12 @@ pub async fn show_links_only(app: &App) -> Result<()> {
     let_hubs_follow_links(app).await?;
     recall_links(app, &calls, &withdrawals, &mut lost_links).await?;
     changes.note_lost(app, lost_links).await
+}
+
+/// Ends a restored site's wait for the comparison.
+pub async fn let_site_serve(app: &App) -> Result<()> {
+    let site = &app.site;
+    Ok(site.with_rules(|rules| rules.stop_awaiting_trail()).await?)
 }
 
 async fn let_hubs_follow_links(app: &App) -> Result<()> {
@@ -209,6 +219,11 @@ async fn name_lost_requests(app: &App, compared_id: i64, later: &LaterEvents) ->
 /// that link. Unless it is `claimed`, it may be somebody else's number, whose records would be dropped if it
 /// were asked for by name.
 async fn restore(app: &App, lost: &[Pseudonym], later: &LaterEvents) -> Result<()> {
+    // No restored roster has a patient who came after the backup. A refusal must not hold up the erasure.
+    let held = Vec::from_iter(lost.iter().copied().filter(|id| later.held.contains(id)));
+    if let Err(error) = app.site.enrol_again(&held).await {
+        tracing::warn!(%error, "cannot tell the ledger that erased patients were held here");
+    }
     let mut linked = later.linked.clone();
     for (named, _) in app.office.requests_within(&(0..u64::MAX)) {
         linked.remove(&named);

@@ -67,6 +67,12 @@ pub(super) struct Core {
     pub(super) caught_up: bool,
     /// Whether this process has purged the patients of its first welcome.
     pub(super) has_purged: bool,
+    /// Whether a restored audit trail may still name erasures that the ledger has lost.
+    pub(super) awaits_trail: bool,
+    /// A contribution for an earlier batch may have seen a patient of those erasures.
+    pub(super) first_batch_to_offer: u64,
+    /// The erased patients whom that trail shows to have been held here, and the disk has forgotten.
+    pub(super) held_by_trail: Vec<Pseudonym>,
     /// The stays that the disk has yet to drop although their purge is attested, as after a restore.
     pub(super) returned_stays: BTreeSet<Pseudonym>,
     pub(super) records_missing: bool,
@@ -261,6 +267,15 @@ impl Core {
         }
     }
 
+    pub(super) fn note_if_caught_up(&mut self) {
+        self.caught_up |= self.has_purged_all() && !self.awaits_trail;
+    }
+
+    pub(super) fn has_purged_all(&self) -> bool {
+        // A full disk purges patients, but has no room to write a chart again without a stay.
+        self.caught_up || (self.has_purged && self.returned_stays.is_empty())
+    }
+
     pub(super) fn set_unknown_loss(&mut self, stands: bool) {
         if self.memory.has_unknown_loss != stands {
             self.memory.recall(Note::UnknownLoss(stands));
@@ -330,7 +345,7 @@ impl Core {
     pub(super) fn finish_once_saved(&mut self, id: CallId, outcome: Outcome) {
         // Even what is no news, because saving it may have failed before.
         let notes = match self.requests.remove(&id).map(|pending| pending.request) {
-            Some(ClientRequest::Confirm(holdings)) => {
+            Some(ClientRequest::Confirm(holdings) | ClientRequest::ConfirmHere(holdings)) => {
                 self.note_confirmed(holdings.into_iter().map(|(pseudonym, _)| pseudonym))
             }
             _ => Vec::new(),

@@ -18,6 +18,8 @@ pub(super) enum Standing {
     Abandoned,
     /// The same after a reboot, which hides whether the disk has gone back in place.
     Contested,
+    /// It continues the site's head, but takes no more notes from it, because the hospital is removed.
+    Closed,
 }
 
 impl Standing {
@@ -82,11 +84,17 @@ impl Confirmations {
             ([] | [_], Some(note)) => !frames.iter().any(|frame| frame.accounts_for(note)),
             _ => false,
         };
+        // A patient who is wholly written off has no frame that could show it.
+        let is_written_off_here = Option::zip(self.remembered.as_ref(), self.in_ledger.as_ref())
+            .is_some_and(|(own, note)| own.is_empty() && own.may_follow(note));
         let most_trusted_first = match ledger {
             // No frame can give way to another, and one set of values can still end the alarm.
             Standing::Abandoned | Standing::Contested if is_alarm_certain => [self.in_ledger, None],
             Standing::Whole => [self.in_ledger.or(self.remembered), None],
-            Standing::Incomplete | Standing::Contested => [self.in_ledger, self.remembered],
+            Standing::Closed if is_written_off_here => [self.remembered, None],
+            Standing::Incomplete | Standing::Contested | Standing::Closed => {
+                [self.in_ledger, self.remembered]
+            }
             Standing::Diverged | Standing::Abandoned => {
                 // If only the ledger has gone back, its note may be in a gap of the current frame's
                 // list. No resend would bring back the values that were corrected since.

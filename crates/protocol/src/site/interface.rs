@@ -88,6 +88,8 @@ pub enum ClientRequest {
     Deposit(Deposit),
     /// Has the ledger forget that the site lost records together with it.
     WriteOffUnknownLoss,
+    /// Like [`Self::Confirm`], for a removed hospital's write-off, of which no hub hears.
+    ConfirmHere(Vec<(Pseudonym, Holding)>),
     /// Says what has become of some runs that the site has on other machines.
     NoteRuns(RunNews),
     /// See [`Call::NoteUnsearched`](crate::Call::NoteUnsearched).

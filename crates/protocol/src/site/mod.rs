@@ -112,6 +112,9 @@ impl Site {
             has_unnoted_records: None,
             caught_up: false,
             has_purged: false,
+            awaits_trail: false,
+            first_batch_to_offer: 0,
+            held_by_trail: Vec::new(),
             returned_stays: Default::default(),
             records_missing: false,
             hubs_voting: 0,
@@ -205,6 +208,28 @@ impl Site {
         let is_linked = !matches!(self.link, Link::Down) && self.leaving.is_none();
         if is_news && is_linked && self.core.wire_format > WireFormat::PREVIOUS {
             self.core.send(ToHub::LinksToShow(stands));
+        }
+    }
+
+    /// Keeps the site from being [caught up](Self::is_caught_up) until [`Self::stop_awaiting_trail`].
+    /// Call it before the first session, with the erased patients whom the trail shows as `held` here.
+    pub fn await_trail(&mut self, mut held: Vec<Pseudonym>) {
+        let core = &mut self.core;
+        held.retain(|id| !id.is_stay() && !core.memory.roster.contains(id));
+        (core.awaits_trail, core.held_by_trail) = (true, held);
+    }
+
+    /// The audit trail shows that the disk and the ledger have both gone back. The hubs hear of that only
+    /// in a recovery, so that the erasures which the trail brings back do not name the site as unsure.
+    pub fn note_unknown_loss(&mut self) {
+        self.core.set_unknown_loss(true);
+    }
+
+    /// The restored audit trail has been compared with the ledger, or cannot be for now.
+    pub fn stop_awaiting_trail(&mut self) {
+        if std::mem::take(&mut self.core.awaits_trail) {
+            self.core.first_batch_to_offer = self.core.last_batch;
+            self.core.note_if_caught_up();
         }
     }
 
@@ -332,8 +357,7 @@ impl Site {
             core.returned_stays.remove(purged);
         }
         core.has_purged = true;
-        // A full disk purges patients, but has no room to write a chart again without a stay.
-        core.caught_up |= core.returned_stays.is_empty();
+        core.note_if_caught_up();
         // Without a session this is dropped, as the next one asks again.
         if let Link::Open(session) = &mut self.link {
             session.purged(now, purges);
@@ -475,6 +499,11 @@ impl Site {
         self.core.caught_up
     }
 
+    /// The same, although a restored audit trail may have yet to be compared with the ledger.
+    pub fn has_purged_all(&self) -> bool {
+        self.core.has_purged_all()
+    }
+
     fn hang_up(&mut self) {
         self.link = Link::Down;
         self.core.outputs.push(Output::Hangup);
@@ -588,6 +617,11 @@ impl Site {
             .then(|| self.core.holdings.missing(held))
     }
 
+    /// Those of `pseudonyms` who are on the roster and not erased, each with what was last confirmed.
+    pub fn enrolled(&self, pseudonyms: &[Pseudonym]) -> Vec<(Pseudonym, Option<Holding>)> {
+        self.core.holdings.enrolled(pseudonyms)
+    }
+
     /// Whether the newest version that the site could open is installed, with all its members.
     pub fn has_all_members(&self) -> bool {
         self.core.versions.is_whole()
@@ -643,6 +677,10 @@ impl Core {
             .map(|&(pseudonym, _)| pseudonym)
             .collect();
         known.extend(remembered);
+        if !welcome.vouched && !welcome.unheard && !self.is_removed() {
+            // The ledger has lost the roster, and could not otherwise repeat their lines to the trail.
+            known.extend(self.held_by_trail.iter().filter(|id| !gone.contains(id)));
+        }
         let (erased, strays): (Vec<Pseudonym>, Vec<_>) =
             (known.difference(&listed)).partition(|stray| self.erased_strays.contains(stray));
         let has_given_back = has_head && welcome.vouched && !welcome.halted && !self.is_removed();
@@ -652,6 +690,10 @@ impl Core {
             has_given_back,
             &self.memory,
         );
+        let ledger = match ledger {
+            Standing::Incomplete if self.is_removed() => Standing::Closed,
+            other => other,
+        };
         let (holdings, roster) = (&mut self.holdings, &welcome.roster);
         if only.is_none() {
             let (site, secret) = (self.settings.incarnation.site, self.settings.secret);
@@ -682,6 +724,7 @@ impl Core {
             Link::Recovering(Box::new(recovery))
         } else {
             (self.recovery, self.has_unnoted_records) = (None, Some(false));
+            self.held_by_trail = Vec::new();
             self.holdings.is_of_whole_ledger = ledger == Standing::Whole;
             // Only a removed hospital gets here with strays. It can enrol nobody, so it erases them,
             // and first saves that it will lack their records.

@@ -22,7 +22,7 @@ impl Session {
         for (&id, pending) in core.requests.range_mut(self.requests_sent + 1..) {
             calls.push(match &mut pending.request {
                 ClientRequest::Enrol(_) => continue,
-                ClientRequest::Confirm(holdings) => {
+                ClientRequest::Confirm(holdings) | ClientRequest::ConfirmHere(holdings) => {
                     if forget_written_off_losses(&mut core.memory, holdings) {
                         let losses = core.memory.losses.clone();
                         core.outputs.push(Output::RememberLosses(losses));
@@ -70,7 +70,11 @@ impl Session {
         }
         self.requests_sent = core.last_call;
         for (id, call) in calls {
+            let request = core.requests.get(&id).map(|pending| &pending.request);
             match call {
+                _ if matches!(request, Some(ClientRequest::ConfirmHere(_))) => {
+                    core.finish_once_saved(id, Outcome::Reply(Reply::Done));
+                }
                 Call::Query(query) if query.wire_format() > core.wire_format => {
                     core.finish(id, Outcome::Reply(Reply::Answer(Answer::NotFound)));
                 }

@@ -510,7 +510,9 @@ impl Session {
             core.caught_up,
             "invariant 7: a site contributes only once it has caught up"
         );
-        let Some((batch, contribution)) = self.unsent_offer.take().filter(|_| !self.removed) else {
+        let may_offer =
+            |&(batch, _): &(u64, _)| !self.removed && batch >= core.first_batch_to_offer;
+        let Some((batch, contribution)) = self.unsent_offer.take().filter(may_offer) else {
             return;
         };
         let covered = self.batches.partition_point(|&(given, _)| given <= batch);
