@@ -184,6 +184,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [A restore of every node loses records without an alarm](restore_of_every_node_loses_records_without_an_alarm.md)
 - [Without a base, a storm's fence waits for members](members-travel-apart.md#what-it-gained)
 - [A new leader needed 20 s for its welcomes after many storms](four-hundred-hospitals.md#open-a-new-leader-after-many-storms)
+- [A nightly list makes every start slow](nightly_list_makes_every_start_slow.md)
 - [The system `MRN` joined two hospitals' patients](fhir_local_system_name_joins_hospitals.md)
 - [A site that lacks nothing says `records_missing` after it and the hubs were restored](which-hour-is-newer.md#what-is-left)
 - [A storm cost eleven points, in silence](storm_loses_accuracy_silently.md)

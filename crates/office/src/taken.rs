@@ -153,7 +153,10 @@ impl Taken {
 
     fn attribute(&mut self, ids: &[Pseudonym], number: Number) {
         let (request, mut repeats) = (self.row(number), HashMap::new());
-        for &id in ids {
+        // In the order of the scratch files, a long list costs a read for each block, not each identifier.
+        let mut ids = ids.to_vec();
+        ids.sort_unstable();
+        for id in ids {
             let mut numbers = self.numbers_of(id);
             let is_repeated = |&earlier: &Number| {
                 *repeats.entry(earlier).or_insert_with(|| {
@@ -185,7 +188,76 @@ impl From<Row> for Request {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering};
+    use std::sync::{Arc, Mutex};
+
+    use tamsin_tables::{MemoryShelf, RawRow, Shelf};
+
     use super::*;
+    use crate::lock;
+
+    /// The longest list that a request may have, in no order.
+    fn long_list() -> Vec<Pseudonym> {
+        Vec::from_iter((0..50_000_u32).map(|number| Pseudonym(name_of(&number.to_le_bytes()))))
+    }
+
+    /// A scratch space, and how often a table has asked it for a lesser key than the last. A file keeps only
+    /// the block that it last read, so between two such jumps it reads no block twice.
+    fn counting_jumps() -> (Scratch, impl Fn() -> usize) {
+        let jumps = Arc::<AtomicUsize>::default();
+        let scratch = Scratch::new(Counting {
+            rows: Arc::new(MemoryShelf::new(usize::MAX)),
+            last_key: Mutex::default(),
+            jumps: Arc::clone(&jumps),
+        });
+        (scratch, move || jumps.load(Ordering::SeqCst))
+    }
+
+    struct Counting {
+        rows: Arc<dyn Shelf>,
+        last_key: Mutex<Vec<u8>>,
+        jumps: Arc<AtomicUsize>,
+    }
+
+    impl Shelf for Counting {
+        fn with(&self, rows: &mut dyn Iterator<Item = RawRow>) -> std::io::Result<Arc<dyn Shelf>> {
+            Ok(Arc::new(Self {
+                rows: self.rows.with(rows)?,
+                last_key: Mutex::default(),
+                jumps: Arc::clone(&self.jumps),
+            }))
+        }
+
+        fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
+            let last = std::mem::replace(&mut *lock(&self.last_key), key.to_vec());
+            self.jumps
+                .fetch_add((*key < *last).into(), Ordering::SeqCst);
+            self.rows.get(key)
+        }
+
+        fn starting_at(&self, least: &[u8]) -> Box<dyn Iterator<Item = RawRow> + '_> {
+            self.rows.starting_at(least)
+        }
+    }
+
+    #[test]
+    fn a_long_list_that_is_sent_again_takes_no_read_for_each_identifier() {
+        let (scratch, jumps) = counting_jumps();
+        let (mut taken, ids) = (Taken::on(&scratch), long_list());
+        for night in 0..3 {
+            let request = Request {
+                reference: Some(format!("night {night}")),
+                requested_by: "job".into(),
+                approved_by: None,
+                requested_at: Timestamp(night),
+            };
+            taken.add(request, &Patients::new(&ids, []));
+        }
+        let jumps = jumps();
+        assert!((1..100).contains(&jumps), "{jumps} reads went backwards");
+        assert_eq!(taken.named(2), ids);
+        assert!(ids.iter().all(|&id| taken.numbers_of(id) == [0, 1, 2]));
+    }
 
     #[test]
     fn a_list_that_is_sent_again_is_kept_once() {
