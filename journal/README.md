@@ -884,12 +884,18 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [Taking a label back with `--as-of` restores an undone merge](label_taken_back_with_as_of_restores_an_undone_merge.md)
 - [An undated version of a stranger's chart joined an earlier merge](undated_version_of_a_dated_stranger_joins_an_earlier_merge.md)
 - [A merge that was made anew took a later stranger](merge_that_is_made_anew_takes_a_later_stranger.md)
+- [The audit of a changed learner said to try again for ever](audit_of_a_changed_learner_says_to_try_again_for_ever.md)
+- [A later stranger in the same request joined a merge with an assumed time](later_stranger_in_the_same_request_joins_a_merge_with_an_assumed_time.md)
+- [A stranger whose chart was completed after a merge was erased](stranger_whose_chart_is_completed_after_a_merge_is_erased.md)
+- [An old export under `--as-of` made an undone merge, and a stranger was erased](old_export_under_as_of_makes_an_undone_merge_and_erases_a_stranger.md)
 - [An audit whose worker was killed exited as if the site had failed](audit_whose_worker_is_killed_exits_as_if_the_site_had_failed.md)
 - [The audit of a copy signed a failure after a later load](audit_of_a_copy_signs_a_failure_after_a_later_load.md)
-- [A true duplicate was doubted once its chart was completed](true_duplicate_is_doubted_once_its_chart_is_completed.md)
+- [A true duplicate is doubted once its chart is completed](true_duplicate_is_doubted_once_its_chart_is_completed.md) (open)
 - [An old export under `--as-of` dropped a date of birth, and a stranger was erased](old_export_under_as_of_drops_a_date_of_birth_and_erases_a_stranger.md)
 - [A lost cancellation of a list of three joined two strangers](lost_cancellation_of_a_list_of_three_joins_two_strangers.md)
-- [A first merge under `--as-of` was never followed if the chart had that number](first_merge_under_as_of_is_never_followed_if_the_chart_had_that_number.md)
+- [A first merge under `--as-of` is never followed if the chart had that number](first_merge_under_as_of_is_never_followed_if_the_chart_had_that_number.md) (open)
+- [A restore brings back a merge that became a plain number](restore_brings_back_a_merge_that_became_a_plain_number.md) (open)
+- [A lost cancellation bars a true link of another list](lost_cancellation_bars_a_true_link_of_another_list.md) (open)
 - [The assumed time of a merge made a later stranger its duplicate](assumed_time_of_a_merge_makes_a_later_stranger_its_duplicate.md)
 - [An assumed time counted towards a request's 50,000 ids](assumed_time_counts_towards_a_requests_50000_ids.md)
 - [The restored erasure of one who left a registry gets a new deadline](restored_erasure_of_one_who_left_a_registry_gets_a_new_deadline.md)

@@ -6,8 +6,8 @@
 
 **The cause.** The assumed time was kept as that of the merge, and so seemed to prove that he had had the number first.
 
-**The fix.** An assumed time dates no number and no merge. The ledger's order decides, as it does for undated charts, and such merges go last in their export.
+**The fix.** An assumed time dates no merge. The ledger's order decides, and such a merge goes last in its request unless a chart there has a later time.
 
-**What it costs.** Under `--as-of`, a true duplicate that contradicts its survivor waits in a draft if the survivor had the number first.
+**What it costs.** Under `--as-of`, a true duplicate that contradicts its survivor waits in a draft if the survivor had the number first, or the duplicate's traits change afterwards.
 
 **The test.** [Its script](../tests/known_bugs/fixed/assumed_time_of_a_merge_makes_a_later_stranger_its_duplicate.py), which failed without the fix.

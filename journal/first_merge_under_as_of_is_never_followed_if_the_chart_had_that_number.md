@@ -1,4 +1,4 @@
-# A first merge under `--as-of` was never followed if the chart had that number
+# A first merge under `--as-of` is never followed if the chart had that number
 
 **Found by.** An independent test of assumed times and of lost cancellations, at 06b20d1d.
 
@@ -6,8 +6,6 @@
 
 **The cause.** An assumed time must not bring back a merge that has become a plain number. The ledger could not tell that from a number that had never been a merge.
 
-**The fix.** The ledger now marks a number that came with an assumed time, until it is lost. Only such a number may become a merge under a later assumed time.
+**What was tried.** We marked each number that came with an assumed time, until it was lost, and let only such a number become a merge. That passed the script, but [erased a stranger](old_export_under_as_of_makes_an_undone_merge_and_erases_a_stranger.md), and is undone. An undated export that is loaded late looks just like a first merge, and a draft is the lesser harm.
 
-**What it costs.** A number that came in any other way, as through an earlier release, still becomes a merge only in a version with a time of its own. An old export may otherwise bring back a merge that was undone. The duplicate waits in a draft meanwhile.
-
-**The test.** [Its script](../tests/known_bugs/fixed/first_merge_under_as_of_is_never_followed_if_the_chart_had_that_number.py), which failed without the fix.
+**The test.** [Its script](../tests/known_bugs/drafts/first_merge_under_as_of_is_never_followed_if_the_chart_had_that_number.py) is an expected failure.

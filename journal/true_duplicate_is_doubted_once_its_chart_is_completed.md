@@ -1,4 +1,4 @@
-# A true duplicate was doubted once its chart was completed
+# A true duplicate is doubted once its chart is completed
 
 **Found by.** An independent test of assumed times and of lost cancellations, at 06b20d1d.
 
@@ -6,6 +6,6 @@
 
 **The cause.** The last word on a number counted as the moment at which a chart may have regained it. That word moves with any change of traits.
 
-**The fix.** The last word counts only for a number that the ledger marks as once lost.
+**What was tried.** We counted the last word only for a number that had once been lost. That passed the script, but [erased a stranger](stranger_whose_chart_is_completed_after_a_merge_is_erased.md) whose charts are the same, and is undone. A draft is the lesser harm.
 
-**The test.** [Its script](../tests/known_bugs/fixed/true_duplicate_is_doubted_once_its_chart_is_completed.py), which failed without the fix.
+**The test.** [Its script](../tests/known_bugs/drafts/true_duplicate_is_doubted_once_its_chart_is_completed.py) is an expected failure.

@@ -185,25 +185,14 @@ pub struct Evidence {
     /// See [`LinkChange::is_limited`](crate::LinkChange::is_limited).
     pub is_limited: bool,
     /// With the chart's own id, the [time](Assertion::updated_s) of its last version. With a copied number,
-    /// that of the version which brought it, unless an earlier release took that version. The least and the
-    /// greatest time of a number are no times, but say that it came with an assumed one, or was once lost.
+    /// that of the version which brought it, unless an earlier release took that version, or a merge by
+    /// that number was ever undone.
     pub updated_s: Option<u32>,
 }
 
 impl Evidence {
-    /// The time of a number that came in a version with an [assumed time](Assertion::assume_time).
-    pub(crate) const ASSUMED_S: u32 = 0;
-    /// The time of a number that [was lost](Self::was_lost).
-    pub(crate) const LOST_S: u32 = u32::MAX;
-
-    /// Whether the chart has ever lost this number, or a merge by it. No one time then says since when it has it.
-    pub(crate) fn was_lost(self) -> bool {
-        self.updated_s == Some(Self::LOST_S)
-    }
-
-    /// Since when the chart has had this number or merge, if its hospital has said so.
-    pub(crate) fn since_s(self) -> Option<u32> {
-        self.updated_s
-            .filter(|&time_s| !matches!(time_s, Self::ASSUMED_S | Self::LOST_S))
-    }
+    /// The time of a copied number by which its chart was merged and then unmerged. Anybody may have got
+    /// the number between two merges, so the time of the second cannot show that a chart had it first.
+    /// Nor can a merge's assumed time, which may be much too late.
+    pub(crate) const UNKNOWN_S: u32 = u32::MAX;
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use itertools::Itertools;
 
 use super::chart_versions::{
-    admit, dispute_corrected, remember_loss, time_of, traits_after_erasure,
+    admit, dispute_corrected, remember_undone_merge, time_of, traits_after_erasure,
 };
 use super::entry_builder::{EntryBuilder, LinkReply};
 use super::limited_linking::Sender;
@@ -25,9 +25,12 @@ const NUMBERS_EVER_MAX: usize = 16 * PERSON_IDENTIFIERS_MAX;
 const CARRIERS_EVER_MAX: usize = 16 * CARRIERS_MAX;
 
 /// Whether only the ledger's order will say which charts had the copied number that `chart` names in a merge.
-fn has_undated_merge_by_number(chart: &Assertion) -> bool {
+/// An assumed time does show that charts are later if the call's `latest_s` time is past it.
+fn has_undated_merge_by_number(chart: &Assertion, latest_s: Option<u32>) -> bool {
     let is_by_number = |other: &Asserted| other.relation == Relation::Merged && !other.is_local;
-    (chart.updated_s.is_none() || chart.has_assumed_time()) && chart.others.iter().any(is_by_number)
+    let is_undated =
+        chart.updated_s.is_none() || chart.has_assumed_time() && chart.updated_s == latest_s;
+    is_undated && chart.others.iter().any(is_by_number)
 }
 
 impl<'a> EntryBuilder<'a> {
@@ -44,7 +47,9 @@ impl<'a> EntryBuilder<'a> {
         let mut newcomers = BTreeMap::<Pseudonym, BTreeSet<Pseudonym>>::new();
         // One export may have the two charts of a merge in either order.
         let rows = charts.iter().enumerate();
-        for (row, assertion) in rows.sorted_by_key(|(_, chart)| has_undated_merge_by_number(chart))
+        let latest_s = charts.iter().filter_map(|chart| chart.updated_s).max();
+        for (row, assertion) in
+            rows.sorted_by_key(|(_, chart)| has_undated_merge_by_number(chart, latest_s))
         {
             let chart = assertion.chart.identifier.pseudonym;
             let position = self.next_position();
@@ -119,7 +124,7 @@ impl<'a> EntryBuilder<'a> {
         let hospital = self.state.governance().original(sender.author.site);
         let mut earlier = self.said_by(attempt, sender, chart);
         let is_erased = self.is_erased(chart);
-        let sent = assertion;
+        let stated_s = assertion.updated_s;
         let Some(assertion) = &admit(assertion, &earlier, is_erased) else {
             return Ok(None);
         };
@@ -149,7 +154,7 @@ impl<'a> EntryBuilder<'a> {
                 .state
                 .has_birth_of_erased(&attempt.graph, chart, [stated]);
         let mut note = |attempt: &mut Attempt, number, before: Option<Evidence>, new: Evidence| {
-            let new = remember_loss(before, new);
+            let new = remember_undone_merge(before, new);
             // A feed that repeats what an admin has said takes nothing from its weight.
             let is_repeat = before.is_some_and(|before| {
                 let is_limited = before.is_limited && new.is_limited;
@@ -224,7 +229,7 @@ impl<'a> EntryBuilder<'a> {
                 names_person: asserted.names_person,
                 is_local: asserted.is_local,
                 is_limited: sender.is_limited,
-                updated_s: time_of(asserted, before, assertion, sent),
+                updated_s: time_of(asserted, before, assertion, stated_s),
             };
             note(attempt, number, before, evidence);
             if is_carried_word_due {

@@ -27,15 +27,7 @@ pub(super) fn admit(
         return Some(admitted);
     }
     for other in &mut admitted.others {
-        // A number that only an assumed time has brought, and that was never lost, may become a merge.
-        let may_rise = |before: &Evidence| {
-            known.is_none()
-                && before.relation == Number
-                && before.updated_s == Some(Evidence::ASSUMED_S)
-        };
-        if let Some(before) = earlier.get(&other.identifier.pseudonym)
-            && !may_rise(before)
-        {
+        if let Some(before) = earlier.get(&other.identifier.pseudonym) {
             other.relation = Relation::weaker(other.relation, before.relation);
         }
     }
@@ -124,33 +116,31 @@ pub(super) fn dispute_corrected(
 }
 
 /// The [time to keep](Evidence::updated_s) with an identifier of the admitted version `new`. That may have
-/// borrowed an earlier version's time, so only the version as it was `sent` dates a number.
+/// borrowed an earlier version's time, so only the one that it has `stated_s` dates a number.
 pub(super) fn time_of(
     asserted: &Asserted,
     before: Option<Evidence>,
     new: &Assertion,
-    sent: &Assertion,
+    stated_s: Option<u32>,
 ) -> Option<u32> {
     let kept_s = before.and_then(|before| before.updated_s);
     match (before.map(|before| before.relation), asserted.relation) {
         (_, Own) => new.updated_s,
-        (Some(Merged), Merged) | (Some(Number), Number) | (_, Former) => kept_s,
-        _ if sent.has_assumed_time() => Some(Evidence::ASSUMED_S),
         _ if asserted.is_local => None,
-        _ => sent.updated_s.filter(|&time_s| time_s > LONG_AGO_S),
+        (Some(Merged | Former), Merged) | (Some(Number), Number) | (_, Former) => kept_s,
+        (_, Merged) if new.has_assumed_time() => stated_s.and(Some(Evidence::UNKNOWN_S)),
+        _ => stated_s.filter(|&time_s| time_s > LONG_AGO_S),
     }
 }
 
-/// What to keep of the `new` word on a number, so that it shows for good whether the chart has lost that
-/// number, or a merge by it.
-pub(super) fn remember_loss(before: Option<Evidence>, mut new: Evidence) -> Evidence {
-    let shows_loss = |before: Evidence| {
-        before.was_lost()
-            || new.relation > before.relation
-            || before.relation == Former && new.relation != Former
+/// What to keep of the `new` word on a number, so that it shows for good whether a merge by it was undone.
+pub(super) fn remember_undone_merge(before: Option<Evidence>, mut new: Evidence) -> Evidence {
+    let is_undone = |before: Evidence| {
+        before.updated_s == Some(Evidence::UNKNOWN_S)
+            || before.relation == Merged && new.relation != Merged
     };
-    if before.is_some_and(shows_loss) {
-        new.updated_s = Some(Evidence::LOST_S);
+    if !new.is_local && before.is_some_and(is_undone) {
+        new.updated_s = Some(Evidence::UNKNOWN_S);
     }
     new
 }

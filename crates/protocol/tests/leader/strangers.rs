@@ -208,22 +208,23 @@ fn a_strangers_earlier_versions_do_not_show_that_he_had_the_number_first() {
 #[test]
 fn only_a_merge_that_was_never_undone_joins_a_contradicting_chart_by_its_time() {
     let hers = |numbers, relation| assertion(10, 50, numbers, relation);
-    for (first, between, erased) in [
-        (Relation::Merged, hers(&[1], Relation::Number), &[10][..]),
-        (Relation::Merged, hers(&[1], Relation::Former), &[10]),
-        (Relation::Merged, hers(&[], Relation::Number), &[10]),
-        (Relation::Number, hers(&[1], Relation::Number), &[10, 11]),
-    ] {
-        let mut script = with_charts(&[]);
-        script.version(1, 1, hers(&[1], first));
-        script.version(1, 2, assertion(11, 90, &[1], Relation::Number));
-        script.version(1, 3, between);
-        script.version(1, 4, hers(&[1], Relation::Number));
-        script.version(1, 5, hers(&[1], Relation::Merged));
-        script.call(1, Call::erase([id(10)]));
-        let [gone, waiting] = script.fates();
-        assert_eq!(gone, erased);
-        assert_ne!(gone.contains(&11), waiting.contains(&11));
+    for (first, erased) in [(Relation::Merged, &[10][..]), (Relation::Number, &[10, 11])] {
+        for between in [
+            hers(&[1], Relation::Number),
+            hers(&[1], Relation::Former),
+            hers(&[], Relation::Number),
+        ] {
+            let mut script = with_charts(&[]);
+            script.version(1, 1, hers(&[1], first));
+            script.version(1, 2, assertion(11, 90, &[1], Relation::Number));
+            script.version(1, 3, between);
+            script.version(1, 4, hers(&[1], Relation::Number));
+            script.version(1, 5, hers(&[1], Relation::Merged));
+            script.call(1, Call::erase([id(10)]));
+            let [gone, waiting] = script.fates();
+            assert_eq!(gone, erased);
+            assert_ne!(gone.contains(&11), waiting.contains(&11));
+        }
     }
 }
 

@@ -16,7 +16,9 @@ use itertools::{Itertools, iproduct};
 
 use super::{Carrier, Effort, Graph, State, ends};
 use crate::Relation::{Former, Merged, Number, Own};
-use crate::{CARRIERS_MAX, LinkState, PERSON_IDENTIFIERS_MAX, Pseudonym, SiteId, Vocabulary};
+use crate::{
+    CARRIERS_MAX, Evidence, LinkState, PERSON_IDENTIFIERS_MAX, Pseudonym, SiteId, Vocabulary,
+};
 
 /// An erasure crosses no further number once it has this many identifiers, and leaves drafts instead.
 /// That is a dozen numbers at each of forty hospitals.
@@ -245,17 +247,21 @@ impl<'a> Search<'a> {
     /// came first, unless the charts' own times show that the other one was only sent later.
     fn names_stranger(&self, merge: &Carrier, other: &Carrier) -> bool {
         let since = |carrier: &Carrier| self.graph.get(carrier.ends()).map(|word| word.position);
-        // If the chart has had the number once before, its first word says too little.
-        let got_at = since(other).max(other.evidence.was_lost().then_some(other.evidence.position));
-        let times_s = other.evidence.since_s().zip(merge.evidence.since_s());
+        let times_s = other.evidence.updated_s.zip(merge.evidence.updated_s);
         self.is_strict
             && merge.is(Merged)
             && !merge.evidence.is_local
             && other.is(Number)
             && is_merge(merge, other)
             && contradict(merge, other)
-            && got_at > since(merge)
-            && times_s.is_none_or(|(carried_s, merged_s)| carried_s > merged_s)
+            && match times_s {
+                // The chart may have had the number once before, so its first word says too little.
+                Some((carried_s, merged_s)) => {
+                    (carried_s > merged_s || merged_s == Evidence::UNKNOWN_S)
+                        && since(other).max(Some(other.evidence.position)) > since(merge)
+                }
+                None => since(other) > since(merge),
+            }
     }
 
     /// Whether `merge` names its other chart by a number that may be a stranger's.

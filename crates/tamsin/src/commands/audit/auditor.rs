@@ -342,13 +342,20 @@ impl Auditor<'_> {
         let not_yet_learned = inspection.patients_not_yet_learned();
         let retrain = |inspection: &Inspection, shards: &[ShardId]| {
             let places = || self.places_for_erasures();
-            retrain_all(
-                inspection,
-                &*plan.learner,
-                shards,
-                |rows| progress.inc(rows),
-                places,
-            )
+            let attempt = || {
+                retrain_all(
+                    inspection,
+                    &*plan.learner,
+                    shards,
+                    |rows| progress.inc(rows),
+                    places,
+                )
+            };
+            // A worker may only have been killed.
+            attempt().or_else(|error| match error {
+                tamsin_unlearn::Error::Learner(tamsin_learn::Error::Training(_)) => attempt(),
+                error => Err(error),
+            })
         };
         let mut retrained = retrain(&inspection, shards)?;
         retrained.sort_by_key(|retrained| retrained.shard);

@@ -135,14 +135,15 @@ fn refuse_root_in_anothers(folder: &Path) -> Result<()> {
 }
 
 /// Unlike hardware gives other bits through nobody's fault, so the site has neither passed nor
-/// failed, and no report is signed. So it is if the audit's own retraining fails.
+/// failed, and no report is signed. So it is if the audit's own retraining keeps failing.
 fn without_verdict(error: anyhow::Error, json: bool) -> anyhow::Error {
     let of_engine = error.downcast_ref().and_then(|error| match error {
         tamsin_unlearn::Error::Learner(error) => Some(error),
         _ => None,
     });
     if let Some(failure @ tamsin_learn::Error::Training(_)) = of_engine {
-        return Exit::TryAgain(format!("no verdict, because the audit's own {failure}")).into();
+        return Exit::NeedsAttention(format!("no verdict, because the audit's own {failure}"))
+            .into();
     }
     let Some(unlike @ UnlikeHardware(why)) = of_engine.or(error.downcast_ref()) else {
         return error;

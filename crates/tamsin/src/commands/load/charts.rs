@@ -134,9 +134,7 @@ impl<'a> Assertions<'a> {
         let charts: Vec<Chart> = charts.collect::<Result<_>>()?;
         // The site doubts an undated merge whose other chart comes only in a later request.
         let mut ordered = Vec::from_iter(std::iter::zip(identities, charts));
-        ordered.sort_by_key(|(_, chart)| {
-            (chart.updated_at.is_none() || chart.is_time_assumed) && !chart.merged.is_empty()
-        });
+        ordered.sort_by_key(|(_, chart)| chart.updated_at.is_none() && !chart.merged.is_empty());
         let (identities, charts) = ordered.into_iter().unzip();
         Ok(Self {
             identities,

@@ -1,7 +1,15 @@
-"""Anna has two charts with her national number. Undated nightly exports are loaded under `--as-of`, and from the second on the survivor
-names the duplicate by that number.
+"""Under a nightly `--as-of`, a first merge is never followed if it names a number that the chart already had (promises 37 and 67).
 
-By promises 37 and 67, erasing her must erase the duplicate. With `mrn`, the number is the duplicate's record number. With `control`, the loads have no `--as-of`."""
+Anna has two charts at one hospital, both with her national number. The hospital then merges them, and the survivor names
+the duplicate by that number. Nothing was ever undone, and every load exits with 0. Yet erasing her leaves the duplicate's
+records stored, in a draft, however many nights have sent the merge. With `mrn`, the number is the duplicate's record
+number, which the survivor got a night before the merge.
+
+`admit` in protocol/src/hub/chart_versions.rs gives each identifier of a version with an assumed time the weaker of its
+stored and its new relation, and `Number` is weaker than `Merged`. It would be right to hold back only what the chart has
+lost, or else for the load to say that the merge is not in force.
+
+With `control`, the loads have no `--as-of`."""
 
 import datetime as dt
 import sys

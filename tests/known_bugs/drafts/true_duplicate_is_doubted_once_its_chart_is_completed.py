@@ -1,7 +1,14 @@
-"""A duplicate with a wrong date of birth is sent before its survivor, which names it by her national number. A later version only adds
-the duplicate's sex.
+"""A true duplicate that had the shared number first is taken for a stranger once its chart is completed (promises 37 and 67).
 
-By promises 37 and 67, erasing her must erase it. With `control`, the later version changes nothing."""
+The duplicate has a wrong date of birth. It is sent before its survivor, which names it by her national number, and the
+merge has touched it a second later than the survivor. A preview shows both as one person. A later version only adds the
+duplicate's sex. Erasing her then leaves the duplicate stored, in a draft, although it has had the number all along.
+
+`names_stranger` in protocol/src/state/crossing/mod.rs takes the position of the number's last evidence for the time at
+which the chart regained it. That position moves with any change to the chart's traits. It would be right to count it only
+if the chart had lost the number.
+
+With `control`, the later version changes nothing."""
 
 import sys
 
