@@ -819,6 +819,9 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [A resend over a backup ended the alarm with a mistyped value](resend_over_a_backup_ends_alarm_with_mistyped_value.md)
 - [A dated repeat in a resend ended the alarm with a mistyped date](dated_repeat_in_a_resend_ends_alarm_with_mistyped_date.md)
 - [A successor's limit on age stopped in silence](successors_limit_on_age_stops_in_silence.md)
+- [A draft of stays missed the predecessor after a lost disk](draft_of_stays_misses_the_predecessor_after_a_lost_disk.md)
+- [A limit on age missed the predecessor if its secret came late](limit_on_age_misses_the_predecessor_if_its_secret_came_late.md)
+- [A stay outlived its erasure at the first of two predecessors](stay_outlives_its_erasure_at_the_first_of_two_predecessors.md)
 - [A padded stay outlived its erasure at the predecessor](padded_stay_outlives_its_erasure_at_the_predecessor.md)
 - [A stay's restored erasure forgot the predecessor](restored_stay_erasure_forgets_the_predecessor.md)
 - [A correction from before the upgrade was undone, and then kept out](upgraded_correction_is_undone_and_then_kept_out.md)

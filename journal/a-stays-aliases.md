@@ -26,6 +26,14 @@ Aliases can be made only from the encounter's id. So each load notes them in the
 **The cost.** A request for stays reads their frames once more, and a successor asks the hub one more question. Its erasures of stays wait while the old site is off, as those of patients do.
 It refuses them without the old secret, or under a leader of d5d8d780. An alias takes about 50 bytes in a frame.
 
+## No order without its aliases
+
+At first an order went out with whichever aliases were known. Three bugs came of that: [a lost disk](draft_of_stays_misses_the_predecessor_after_a_lost_disk.md), [a late secret](limit_on_age_misses_the_predecessor_if_its_secret_came_late.md) and [two predecessors](stay_outlives_its_erasure_at_the_first_of_two_predecessors.md).
+Now a new order is refused unless it has a sure alias for each predecessor that may hold the patient. An erasure that the trail restores is not held up, since it was acknowledged, and brings its aliases along.
+
+An operator may be unable to send an old stay again. `lost_former_secrets` could not end that wait, because it also vouches for a key that is in use. Taking the key away would let the predecessor's erased stays back in.
+So a setting of its own, `emptied_predecessors`, says that an old site has no records left. `test_a_limit_on_age_needs_no_alias_at_an_emptied_predecessor` in `tests/test_stay_erasure.py` shows that.
+
 ## Stays that an earlier release erased
 
 Their ids are gone, so no site can work out an alias by itself. The old site could only guess the stay from those that its successor lacks, which would destroy any that the successor was never sent.
@@ -40,7 +48,7 @@ Two tests in `tests/test_earlier_records.py` show this, and were seen to fail.
 No alias is known, and none is erased, in these cases. The first has two scripts, for [capitals](../tests/known_bugs/stays/earlier_erased_stay_returns_in_capitals.py) and for [the old site](../tests/known_bugs/stays/earlier_erased_stay_remains_at_the_predecessor.py). The others have no test.
 
 - An earlier release erased the stay, and nobody has asked for it again. A load still tries both cases of the first eight letters for those, and the usual ways to run words together.
-- The frame is from an earlier release or from before the old secret was copied, the stay was not sent since, and this process was not told its id. That is so for a limit on age, and for a draft that has outlasted a restart.
+- The alias is that of a spelling, the frame is from an earlier release, the stay was not sent since, and this process was not told its id. That is so for a limit on age, and for a draft that has outlasted a restart.
 - A leader of d5d8d780 passes over the alias of a spelling.
 
 A predecessor's copy under an id with other padding than the successor was sent is missed too.

@@ -367,7 +367,34 @@ def test_a_limit_on_age_says_which_secret_it_lacks_and_erases_the_stays_that_nee
     net.kill("site-3")
     shutil.copy(net.folder / "site-1/secret.key", new / "former-secrets")
     net.launch("site-3")
+    eventually(lambda: "have that stay sent again" in ask_successor(net, tmp_path, "/v1/status", None).text)
+    assert state() == (4, False)
+    eventually(lambda: attempt("load", new, tmp_path / "table.csv").returncode == 0)
+    net.kill("site-3")
+    net.launch("site-3")
     eventually(lambda: state() == (0, False))
+    eventually(lambda: not is_on_disk(net))
+
+
+def test_a_limit_on_age_needs_no_alias_at_an_emptied_predecessor(
+    federation: Callable[..., Federation], tmp_path: Path
+) -> None:
+    rows = MISFILED.replace("2024", "1984")
+    net = fill(federation(2), rows)
+    new = succeed(net, tmp_path, rows, has_secret=False)
+    net.kill("site-3")
+    shutil.copy(net.folder / "site-1/secret.key", new / "former-secrets")
+    net.launch("site-3")
+    eventually(lambda: ask_successor(net, tmp_path, "/v1/retention/limit", {"years": 30, "stays_shown": 1}).ok)
+    eventually(lambda: "emptied_predecessors" in ask_successor(net, tmp_path, "/v1/status", None).text)
+    net.kill("site-1")
+    net.kill("site-3")
+    shutil.rmtree(net.folder / "site-1/data")
+    (new / "site.toml").write_text('emptied_predecessors = ["site-1"]\n' + (new / "site.toml").read_text())
+    net.launch("site-1")
+    net.launch("site-3")
+    eventually(lambda: ask_successor(net, tmp_path, "/v1/status", None).json()["records"] == 0)
+    command("erase", new, "MRN-wrong", "--stay", "V-2", "--yes", "--certificates", tmp_path / "proofs")
 
 
 def test_a_successor_takes_records_after_its_predecessors_last_patient_is_erased(

@@ -80,6 +80,8 @@ pub struct SiteConfig {
     pub former_secrets: Vec<[u8; 32]>,
     /// The predecessors, such as `site-7`, for whose erased stays the operator answers instead.
     pub lost_former_secrets: Vec<String>,
+    /// The predecessors whose records the operator has destroyed, so that a stay needs no alias there.
+    pub emptied_predecessors: Vec<String>,
     /// Each hub's `host:port`, in the order of [`Trust::hubs`].
     pub hubs: Vec<String>,
     /// How long it may serve after asking for a lease.
@@ -200,6 +202,7 @@ impl SiteConfig {
             secret: keys::read(&folder.join(files::SITE_SECRET))?,
             former_secrets: keys::read_all(&folder.join(files::FORMER_SECRETS))?,
             lost_former_secrets: settings.lost_former_secrets,
+            emptied_predecessors: settings.emptied_predecessors,
             lease: settings.lease,
             min_serving_share: settings.min_serving_share,
             padded_id_width: settings.padded_id_width,

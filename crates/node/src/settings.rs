@@ -105,6 +105,8 @@ pub struct Site {
     pub rewritten_ids: bool,
     #[serde(default)]
     pub lost_former_secrets: Vec<String>,
+    #[serde(default)]
+    pub emptied_predecessors: Vec<String>,
     // Withholding, with `false`, is off by default. It keeps a small hospital's patients from the
     // other hospitals, which can otherwise pick out an erased stay 91% of the time at 2,000 stays.
     // It is off because 40 small hospitals that all withheld would be 8.5 points of AUROC worse.

@@ -272,7 +272,7 @@ impl Site {
     ) -> Result<Vec<ErasureStatus>, Error> {
         let pseudonyms: Vec<Pseudonym> = orders.iter().map(|order| order.pseudonym).collect();
         self.retire_standby_of(&pseudonyms).await;
-        self.add_aliases(&mut orders).await?;
+        self.add_aliases(&mut orders, vouchers.is_some()).await?;
         let accepted = self.accept_orders(&orders, vouchers).await?;
         if pseudonyms.iter().any(|id| id.is_stay()) {
             self.confirm_without(&pseudonyms).await;
@@ -314,6 +314,26 @@ impl Site {
             statuses.extend(self.statuses(pseudonyms.to_vec(), wait).await?);
         }
         Ok(statuses)
+    }
+
+    /// The ids of all the erasures in `range`. The ledger gives only the first few, so each page begins with
+    /// the last of the one before.
+    pub async fn erasures_within(
+        &self,
+        range: std::ops::RangeInclusive<Pseudonym>,
+    ) -> Result<Vec<Pseudonym>, Error> {
+        let (mut start, mut ids) = (*range.start(), Vec::new());
+        loop {
+            match self.ask(Query::Within(start..=*range.end())).await? {
+                Answer::Within(page) => ids.extend(page),
+                other => return Err(other.into()),
+            }
+            ids.dedup();
+            match ids.last() {
+                Some(&last) if last > start => start = last,
+                _ => return Ok(ids),
+            }
+        }
     }
 
     /// Asks the leading hub a question.

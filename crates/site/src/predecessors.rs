@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use tamsin_protocol::hub::CALL_PATIENTS_MAX;
 use tamsin_protocol::{Answer, Pseudonym, Query, Seal, SiteId};
-use tamsin_unlearn::Secret;
+use tamsin_unlearn::{Aliases, Secret};
 
 use crate::{Error, Site};
 
@@ -17,8 +17,25 @@ pub(crate) struct FormerHolder {
     pub patients: BTreeSet<Pseudonym>,
 }
 
-/// Patients whose stays cannot be erased at a predecessor, and why not.
+impl FormerHolder {
+    pub fn may_hold(&self, stay: Pseudonym) -> bool {
+        self.patients.range(stay.patient_range()).next().is_some()
+    }
+}
+
+/// Stays that cannot be erased at a predecessor, and why not.
 pub(crate) type Obstacle = (Vec<Pseudonym>, Error);
+
+const NOT_SENT: &str = "this site has lost its records, or stored them before it could use that \
+                        site's key; have that stay sent again";
+
+/// The refusal of a stay whose alias at `site` is unknown. The `lack` says why, and what mends it.
+fn no_alias(site: SiteId, lack: &str) -> Error {
+    Error::unavailable(format!(
+        "no stay was erased, because one might remain at {site}: {lack}, or else empty the data/ of \
+         {site}, add \"{site}\" to emptied_predecessors in this site's site.toml, and restart this site"
+    ))
+}
 
 impl Site {
     async fn predecessors(&self) -> Result<Vec<SiteId>, Error> {
@@ -61,38 +78,57 @@ impl Site {
         &self,
         stays: &mut Vec<Pseudonym>,
     ) -> Result<Option<Error>, Error> {
-        let (_, obstacles) = self.former_holders(stays).await?;
-        let held_up =
-            BTreeSet::from_iter(obstacles.iter().flat_map(|(patients, _)| patients).copied());
-        stays.retain(|stay| held_up.range(stay.patient_range()).next().is_none());
+        if self.predecessors().await?.is_empty() {
+            return Ok(None);
+        }
+        let aliases = self.aliases(stays.clone()).await?;
+        let (_, obstacles) = self.former_holders(&aliases, false).await?;
+        let held_up = BTreeSet::from_iter(obstacles.iter().flat_map(|(stays, _)| stays).copied());
+        stays.retain(|stay| !held_up.contains(stay));
         Ok(obstacles.into_iter().next().map(|(_, reason)| reason))
     }
 
-    /// The predecessors that may hold these `stays` too. A secret that is lacking is an obstacle, unless
-    /// the operator has declared it lost.
+    /// The predecessors that may hold the stays with these `aliases` too. A secret that is lacking is an
+    /// obstacle, unless the operator has declared it lost. So is an alias that is lacking or may be another
+    /// predecessor's, unless the operator has emptied that predecessor, or the erasures `were_accepted` before.
     pub(crate) async fn former_holders(
         &self,
-        stays: &[Pseudonym],
+        aliases: &Aliases,
+        were_accepted: bool,
     ) -> Result<(Vec<FormerHolder>, Vec<Obstacle>), Error> {
         let (mut holders, mut obstacles) = (Vec::new(), Vec::new());
-        if self.predecessors().await?.is_empty() {
+        let predecessors = self.predecessors().await?;
+        if predecessors.is_empty() {
             return Ok((holders, obstacles));
         }
-        for some in Vec::from_iter(self.engine.patients_of_stays(stays)).chunks(CALL_PATIENTS_MAX) {
-            let all = match self.ask(Query::FormerHolders(some.to_vec())).await {
+        let needs_alias = |site| !were_accepted && !self.is_emptied(site);
+        let stays_of = |patients: &[Pseudonym]| {
+            let of_each = patients
+                .iter()
+                .flat_map(|it| aliases.range(it.patient_and_stays()));
+            Vec::from_iter(of_each.map(|(&stay, _)| stay))
+        };
+        let mut stays = Vec::from_iter(aliases.keys().copied());
+        let stored = self.engine.patients_of_stays(&stays);
+        for some in Vec::from_iter(stored.iter().copied()).chunks(CALL_PATIENTS_MAX) {
+            let mut all = match self.ask(Query::FormerHolders(some.to_vec())).await {
                 Ok(Answer::FormerHolders(all)) => all,
                 Err(Error::NotFound) => {
                     let reason = Error::unavailable(
                         "no stay was erased, because the leading hub cannot pass that on to this \
                          hospital's old site; upgrade the hubs, and ask again",
                     );
-                    obstacles.push((some.to_vec(), reason));
+                    obstacles.push((stays_of(some), reason));
                     continue;
                 }
                 other => return Err(other?.into()),
             };
             let seals: Vec<Seal> = all.iter().filter_map(|&(_, seal, _)| seal).collect();
-            for (site, seal, patients) in all.into_iter().filter(|(.., held)| !held.is_empty()) {
+            all.retain(|(site, seal, held)| {
+                !held.is_empty() && (seal.is_some() || !self.is_emptied(*site))
+            });
+            let unsealed = all.iter().filter(|(_, seal, _)| seal.is_none()).count();
+            for (site, seal, patients) in all {
                 let mut secrets = self.former_secrets();
                 secrets.retain(|secret| match seal {
                     Some(seal) => seal.is_by(secret),
@@ -102,17 +138,57 @@ impl Site {
                     && let Err(reason) =
                         self.ensure_declared_lost(site, !secrets.is_empty(), "no stay was erased")
                 {
-                    obstacles.push((patients, reason));
+                    obstacles.push((stays_of(&patients), reason));
                     continue;
                 }
-                holders.extend(secrets.into_iter().map(|&secret| FormerHolder {
-                    site,
-                    secret: Secret(secret).name(),
-                    patients: patients.iter().copied().collect(),
-                }));
+                // An alias has one holder, so it cannot be given to each predecessor whose it may be.
+                if seal.is_none() && unsealed > 1 && !secrets.is_empty() {
+                    if needs_alias(site) {
+                        let lack = "the ledger cannot tell which key in former-secrets/ is that site's; \
+                                    start that site, and let it reach a hub";
+                        obstacles.push((stays_of(&patients), no_alias(site, lack)));
+                    }
+                    continue;
+                }
+                for secret in secrets.into_iter().map(|&secret| Secret(secret).name()) {
+                    let mut lacking = stays_of(&patients);
+                    lacking.retain(|stay| aliases[stay].iter().all(|it| it.secret != secret));
+                    if needs_alias(site) && !lacking.is_empty() {
+                        obstacles.push((lacking, no_alias(site, NOT_SENT)));
+                    }
+                    let patients = patients.iter().copied().collect();
+                    holders.push(FormerHolder {
+                        site,
+                        secret,
+                        patients,
+                    });
+                }
             }
         }
+        // Without a frame the patient is unknown, so any predecessor may hold the stay.
+        stays.retain(|stay| stored.range(stay.patient_range()).next().is_none());
+        if let Some(site) = predecessors.into_iter().find(|&site| needs_alias(site))
+            && !self.are_all_erased(&stays).await?
+        {
+            obstacles.push((stays, no_alias(site, NOT_SENT)));
+        }
         Ok((holders, obstacles))
+    }
+
+    /// Whether the ledger has an erasure of each of these `stays`, or of its patient.
+    async fn are_all_erased(&self, stays: &[Pseudonym]) -> Result<bool, Error> {
+        for of_one in stays.chunk_by(|a, b| a.patient_range() == b.patient_range()) {
+            let erased = self.erasures_within(of_one[0].patient_range()).await?;
+            let is_erased = |stay| erased.iter().any(|id| id == stay || !id.is_stay());
+            if !of_one.iter().all(is_erased) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    fn is_emptied(&self, site: SiteId) -> bool {
+        self.config.emptied_predecessors.contains(&site.to_string())
     }
 
     fn former_secrets(&self) -> BTreeSet<&[u8; 32]> {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use tamsin_protocol::{ErasureOrder, Pseudonym};
 use tamsin_records::{Encounter, PatientId, Stay};
-use tamsin_unlearn::{NamedStay, Secret, StoredStay};
+use tamsin_unlearn::{Aliases, NamedStay, Secret, StoredStay};
 
 use crate::work::read_records;
 use crate::{Error, Site};
@@ -51,17 +51,25 @@ impl Site {
         }
     }
 
-    /// Has each order for a stay take the stay's aliases along.
-    pub(crate) async fn add_aliases(&self, orders: &mut [ErasureOrder]) -> Result<(), Error> {
+    pub(crate) async fn aliases(&self, stays: Vec<Pseudonym>) -> Result<Aliases, Error> {
+        let engine = Arc::clone(&self.engine);
+        Ok(read_records(move || engine.aliases(&stays)).await??)
+    }
+
+    /// Has each order for a stay take the stay's aliases along, and refuses if one is unknown. Orders that
+    /// `were_accepted` before bring the aliases that they had then, and must not wait for others.
+    pub(crate) async fn add_aliases(
+        &self,
+        orders: &mut [ErasureOrder],
+        were_accepted: bool,
+    ) -> Result<(), Error> {
         let ids = orders.iter().map(|order| order.pseudonym);
         let stays = Vec::from_iter(ids.filter(|id| id.is_stay()));
         if stays.is_empty() {
             return Ok(());
         }
-        let engine = Arc::clone(&self.engine);
-        let aliases = read_records(move || engine.aliases(&stays)).await??;
-        let listed = Vec::from_iter(aliases.keys().copied());
-        let (predecessors, obstacles) = self.former_holders(&listed).await?;
+        let aliases = self.aliases(stays).await?;
+        let (predecessors, obstacles) = self.former_holders(&aliases, were_accepted).await?;
         if let Some((_, reason)) = obstacles.into_iter().next() {
             return Err(reason);
         }
@@ -69,10 +77,9 @@ impl Site {
         for order in orders {
             let stay = order.pseudonym;
             for alias in aliases.get(&stay).into_iter().flatten() {
-                let former = predecessors.iter().find(|former| {
-                    let mut patients = former.patients.range(stay.patient_range());
-                    former.secret == alias.secret && patients.next().is_some()
-                });
+                let former = predecessors
+                    .iter()
+                    .find(|former| former.secret == alias.secret && former.may_hold(stay));
                 if let Some(former) = former {
                     order.add_alias(former.site, alias.key);
                 } else if alias.secret == own_secret {

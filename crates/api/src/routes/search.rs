@@ -148,19 +148,9 @@ async fn of_patient(app: &App, patient: Pseudonym) -> Result<(Found, bool)> {
     Ok((found, is_known))
 }
 
-/// The ledger gives only the first few ids of a range, so each page begins with the last of the one before.
 async fn erased_stays(app: &App, range: RangeInclusive<Pseudonym>) -> Result<Vec<Pseudonym>> {
-    let (mut start, mut ids) = (*range.start(), Vec::new());
-    loop {
-        match app.site.ask(Query::Within(start..=*range.end())).await? {
-            Answer::Within(page) => ids.extend(page),
-            other => return Err(other.into()),
-        }
-        match ids.last() {
-            Some(&last) if last > start => start = last,
-            _ => return Ok(ids.into_iter().dedup().filter(|id| id.is_stay()).collect()),
-        }
-    }
+    let ids = app.site.erasures_within(range).await?.into_iter();
+    Ok(ids.filter(|id| id.is_stay()).collect_vec())
 }
 
 async fn of_case(app: &App, pass: &Pass, reference: &str) -> Result<Found> {
