@@ -175,6 +175,7 @@ One page for each: how it showed, its cause, the fix and its test, and what the 
 - [A true merge is doubted although its duplicate came first](true_merge_is_doubted_though_its_duplicate_came_first.md)
 - [A long request whose last rows join its people stands in part](long_request_whose_last_rows_join_its_people_stands_in_part.md)
 - [A restored linked id is a request in another hospital's name](restored_linked_id_is_a_request_in_another_hospitals_name.md)
+- [A repeat during a halt hides a lost request](repeat_during_a_halt_hides_a_lost_request.md)
 - [An erased patient's date of birth can be guessed](erased_patients_date_of_birth_can_be_guessed.md)
 - [An earlier release's restoration falls to a fast clock](earlier_releases_restoration_falls_to_a_fast_clock.md)
 These are the README's [known issues](../README.md#known-issues). Most are fixed in part, and their pages say what remains.
@@ -822,6 +823,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [A draft of stays missed the predecessor after a lost disk](draft_of_stays_misses_the_predecessor_after_a_lost_disk.md)
 - [A limit on age missed the predecessor if its secret came late](limit_on_age_misses_the_predecessor_if_its_secret_came_late.md)
 - [A stay outlived its erasure at the first of two predecessors](stay_outlives_its_erasure_at_the_first_of_two_predecessors.md)
+- [A repeat took the time of a request whose line was lost](repeat_takes_the_time_of_a_request_whose_line_was_lost.md)
 - [A padded stay outlived its erasure at the predecessor](padded_stay_outlives_its_erasure_at_the_predecessor.md)
 - [A stay's restored erasure forgot the predecessor](restored_stay_erasure_forgets_the_predecessor.md)
 - [A correction from before the upgrade was undone, and then kept out](upgraded_correction_is_undone_and_then_kept_out.md)
