@@ -185,7 +185,6 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [A restore of every node loses records without an alarm](restore_of_every_node_loses_records_without_an_alarm.md)
 - [Without a base, a storm's fence waits for members](members-travel-apart.md#what-it-gained)
 - [A new leader needed 20 s for its welcomes after many storms](four-hundred-hospitals.md#open-a-new-leader-after-many-storms)
-- [A nightly list makes every start slow](nightly_list_makes_every_start_slow.md)
 - [The system `MRN` joined two hospitals' patients](fhir_local_system_name_joins_hospitals.md)
 - [A site that lacks nothing says `records_missing` after it and the hubs were restored](which-hour-is-newer.md#what-is-left)
 - [A storm cost eleven points, in silence](storm_loses_accuracy_silently.md)
@@ -257,6 +256,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [What did independent tests make of the later fixes?](outside-tests-of-the-later-fixes.md)
 - [What did independent tests make of 84abcf5a, and of the fixes after it?](outside-tests-of-84abcf5a.md) Each found more bugs, and many came of fixes.
 - [What did independent tests make of 50c21acd, and of the fixes after it?](outside-tests-of-50c21acd.md) They found 74 bugs, and four fixes were undone.
+- [What did independent tests make of 06b20d1d, and of the fixes after it?](outside-tests-of-06b20d1d.md)
 - [Which of the known limits on work, memory and disk are bugs?](verdicts-on-bounds.md)
 - [What became of the admitted and suspected faults of files and calls?](verdicts-on-inputs.md)
 - [What became of the admitted and suspected faults of stays and stored records?](verdicts-on-stays.md)
@@ -889,6 +889,8 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [Taking a label back with `--as-of` restores an undone merge](label_taken_back_with_as_of_restores_an_undone_merge.md)
 - [An undated version of a stranger's chart joined an earlier merge](undated_version_of_a_dated_stranger_joins_an_earlier_merge.md)
 - [A merge that was made anew took a later stranger](merge_that_is_made_anew_takes_a_later_stranger.md)
+- [The test of upgrades failed on another kind of processor](upgrade_test_fails_on_another_kind_of_processor.md)
+- [A nightly list made every start slow](nightly_list_makes_every_start_slow.md)
 - [The audit of a changed learner said to try again for ever](audit_of_a_changed_learner_says_to_try_again_for_ever.md)
 - [A later stranger in the same request joined a merge with an assumed time](later_stranger_in_the_same_request_joins_a_merge_with_an_assumed_time.md)
 - [A stranger whose chart was completed after a merge was erased](stranger_whose_chart_is_completed_after_a_merge_is_erased.md)

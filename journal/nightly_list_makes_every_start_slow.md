@@ -1,4 +1,4 @@
-# A nightly list makes every start slow (open)
+# A nightly list made every start slow
 
 **Found by.** An independent test of a site's scratch files.
 
@@ -6,15 +6,14 @@
 
 **The cause.** A start replays every request. Since [a site keeps its erasures in scratch files](sites_memory_grows_with_every_erasure.md), `Taken::attribute` and `Chronicle::apply` look up each identifier in those files. A file keeps only the blocks that it last read, so a list in no order costs a read for each identifier and file.
 
-**What was done.** `Taken::attribute` now goes through a sorted copy of the list. What it records for one identifier does not depend on any other, so no result changes, and the request keeps its own order. The copy takes 16 bytes for each identifier while the request is applied.
+**The fix.** Both go through a sorted copy of the list, which takes up to 24 bytes for each identifier meanwhile. A case keeps each identifier's first place, so no result changes.
 
-| one start of a development build on a busy machine | 06b20d1d | now |
-|---|---|---|
-| reads after the long lists | 4,692,000 | 302,000 |
-| reads after the short lists | not measured | 100,000 |
-| ticks of the processor after the long lists | 998 | 626 |
-| ticks after the short lists | 192 | 272 |
+| reads of one start after the long lists | |
+|---|---|
+| At 06b20d1d | 4,692,000 |
+| With `Taken::attribute` sorted | 302,000 |
+| With `Chronicle::apply` sorted too | 100,000 |
 
-**What is left.** The start still takes over twice as long as after short lists. `Chronicle::apply` still goes through a list in no order, which by reading explains the remaining reads. Sorting there has not been tried. It must keep each identifier's first place in the list, since a case shows its patients in that order.
+A start still replays every request, and we did not time it against d5d8d780 again.
 
-**The tests.** `a_long_list_that_is_sent_again_takes_no_read_for_each_identifier` in `crates/office/src/taken.rs` counts the reads that go backwards. It failed with 107,897 of them before the change. [The script](../tests/known_bugs/model/nightly_list_makes_every_start_slow.py) counts the reads of a real start, and is an expected failure.
+**The tests.** `a_long_list_that_is_sent_again_takes_no_read_for_each_identifier` in `crates/office/src/taken.rs` counts the reads that go backwards, and failed with 107,897 of them. [The script](../tests/known_bugs/fixed/nightly_list_makes_every_start_slow.py) counts the reads of a real start, and failed without either change.

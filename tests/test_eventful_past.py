@@ -29,6 +29,8 @@ from eventful_past import (
 )
 from federation import TAMSIN, tamsin
 
+from tamsin.machine import processor
+
 
 def differences(old: object, new: object, path: str = "") -> Iterator[str]:
     """All that `old` says and `new` does not. A later release may add fields."""
@@ -88,6 +90,9 @@ def test_an_upgraded_federation_answers_as_its_own_release_did(
     with closing(Unpacked(tmp_path / "net", name)) as net:
         for file in net.folder.glob("site-*/workers.toml"):
             file.write_text(re.sub("directory = .*", f'directory = "{Path.cwd()}"', file.read_text()))
+            # A site that has moved to another kind of processor needs this step under any release.
+            if f'hardware = "{processor()}"' not in (file.parent / "hardware.toml").read_text():
+                tamsin("learner", "install", WORKER, file.parent)
         told = json.loads((net.folder / "told.json").read_text())
         told["summaries"] = summaries(told["certificates"])
         follow_changelog(name.split("-")[0], told, net.folder)

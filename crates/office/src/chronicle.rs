@@ -83,10 +83,15 @@ impl Chronicle {
             }
             (Action::ErasureRequested | Action::DraftApproved, Some(reference)) => {
                 let case = case_name(reference);
-                for &id in Patients::of(event).asked() {
+                let patients = Patients::of(event);
+                let mut asked =
+                    Vec::from_iter(patients.asked().iter().copied().zip(self.asked_in_cases..));
+                self.asked_in_cases += asked.len() as u64;
+                // The scratch files are in this order.
+                asked.sort_unstable();
+                for (id, place) in asked {
                     if self.cases.find((case, id)).is_none() {
-                        self.cases.insert((case, id), self.asked_in_cases);
-                        self.asked_in_cases += 1;
+                        self.cases.insert((case, id), place);
                     }
                 }
             }

@@ -1,10 +1,5 @@
-"""A job asks every night for the erasure of the same 50,000 patients, under that night's reference. Each night then adds
-more to the site's start than it did in d5d8d780, though nobody new is erased. Until it has started, the site answers nothing.
-
-It breaks no numbered promise, but a restart refuses predictions for longer than it did before the upgrade.
-The cause is that a start replays every request before it serves, and that for each identifier `Chronicle::apply`
-reads scratch files in random order, with one cached block for each level (crates/office/src/chronicle.rs).
-It would be right to go through a list in order. A block has dozens of rows, so a start would then need far fewer reads than there are identifiers.
+"""A job asks every night for the erasure of the same 50,000 patients, under that night's reference. The site's next start replays
+those requests, and must need far fewer reads than there are identifiers.
 
 With `control`, the job sends a list that is short enough to stay in memory, five times as often."""
 
