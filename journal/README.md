@@ -928,6 +928,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [Which of a restored trail's calls has the ledger lost?](which-calls-has-the-ledger-lost.md) Those of which it has no deposit and no mark.
 - [Are the fault tests that changed in and after 84abcf5a as strict as before?](fourth-reading-of-the-fault-tests.md)
 - [Are the fault tests and the promises as strict after 50c21acd as before?](fifth-reading-of-the-fault-tests.md)
+- [Are the tests that changed after 06b20d1d as strict as before?](sixth-reading-of-the-fault-tests.md)
 - [A site that lost its disk put a sound link in doubt](restored_site_undoes_a_restored_link_on_a_sound_ledger.md)
 - [A trail from the mirror or a backup cast doubt on a whole ledger](trail_from_the_mirror_casts_doubt_on_a_whole_ledger.md)
 - [A restart before the comparison dropped what a trail remembered](restart_before_the_trail_is_compared_drops_what_it_remembers.md)

@@ -8,6 +8,6 @@
 
 **The fix.** Where the kind differs, the test first installs the learner again, as the guide tells a hospital that moves its site. All its assertions stay.
 
-**What it costs.** On such a machine, the test does not show that an installed learner goes on without that step.
+**What it costs.** On such a machine, the test does not show that an installed learner goes on without that step. All its members are trained afresh, so the old release's own are not served or audited.
 
 **The test.** `test_an_upgraded_federation_answers_as_its_own_release_did` in `tests/test_eventful_past.py`.

@@ -29,7 +29,7 @@ from eventful_past import (
 )
 from federation import TAMSIN, tamsin
 
-from tamsin.machine import processor
+ARCHIVES_PROCESSOR = {"AuthenticAMD", "avx512f"}
 
 
 def differences(old: object, new: object, path: str = "") -> Iterator[str]:
@@ -91,7 +91,7 @@ def test_an_upgraded_federation_answers_as_its_own_release_did(
         for file in net.folder.glob("site-*/workers.toml"):
             file.write_text(re.sub("directory = .*", f'directory = "{Path.cwd()}"', file.read_text()))
             # A site that has moved to another kind of processor needs this step under any release.
-            if f'hardware = "{processor()}"' not in (file.parent / "hardware.toml").read_text():
+            if not ARCHIVES_PROCESSOR.issubset(Path("/proc/cpuinfo").read_text().split()):
                 tamsin("learner", "install", WORKER, file.parent)
         told = json.loads((net.folder / "told.json").read_text())
         told["summaries"] = summaries(told["certificates"])

@@ -46,7 +46,7 @@ def check() -> str:
     audit = spawn(
         [binary(), "audit", c.dir / "site-1", "--worker", command], stdout=subprocess.PIPE, text=True
     )
-    trainers = c.until("the audit retrains the shard", lambda: waiting_trainers(audit.pid), 30)
+    trainers = c.until("the audit retrains the shard", lambda: waiting_trainers(audit.pid))
     if "control" not in sys.argv:
         os.kill(trainers[0], signal.SIGKILL)
     hold.unlink()

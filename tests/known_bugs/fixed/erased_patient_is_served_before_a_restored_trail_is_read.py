@@ -59,6 +59,8 @@ def check() -> str:
         is_over.set()
     stale = sum(counts)
     need(not stale, f"BUG: the version that saw her gave {stale} more risks")
+    for site in ("site-1", "site-2"):
+        need(c.ask(site, "/v1/predict", STAY)["model_version"] != tainted, "BUG: that version still answers")
     return "ok"
 
 

@@ -56,7 +56,8 @@ def check() -> str:
         second.goto(url)
         expect(second.locator("#caller")).to_have_text("Ann")
         used = first if "control" in sys.argv else second
-        used.locator("#sign-out").click()
+        with first.expect_event("load"):
+            used.locator("#sign-out").click()
         for tab in (first, second):
             expect(tab.get_by_role("button", name=SIGN_IN)).to_be_visible()
         # Going to the provider's page would itself wipe the list, so the next person brings a token.
