@@ -632,7 +632,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [A card took a contained Patient's reading for the patient's own](card_takes_a_contained_patients_reading_for_the_patients_own.md)
 - [A card took a pressure named PAP or CVP for the blood pressure](card_takes_a_pressure_named_pap_or_cvp_for_the_blood_pressure.md)
 - [A stay with too many hours, out of order, was loaded in part](stay_with_too_many_hours_in_any_order_is_loaded_in_part.md)
-- [Two full exports in one folder had the time of the older](parent_folder_of_full_exports_with_other_requests_is_one_old_export.md)
+- [Two full exports in one folder had the time of the older](parent_folder_of_full_exports_with_other_requests_is_one_old_export.md) (open)
 - [A parent folder of exports was refused for a log that lay apart](parent_folder_of_exports_with_a_log_of_its_own_is_refused.md)
 - [A site of d5d8d780 refused assumed times, and nothing said why](earlier_site_refuses_assumed_times_without_the_cause.md)
 - [A later full export hid a missing deletion](later_full_export_hides_a_missing_deletion.md) (open)
@@ -823,7 +823,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [A draft of stays missed the predecessor after a lost disk](draft_of_stays_misses_the_predecessor_after_a_lost_disk.md)
 - [A limit on age missed the predecessor if its secret came late](limit_on_age_misses_the_predecessor_if_its_secret_came_late.md)
 - [A stay outlived its erasure at the first of two predecessors](stay_outlives_its_erasure_at_the_first_of_two_predecessors.md)
-- [A repeat took the time of a request whose line was lost](repeat_takes_the_time_of_a_request_whose_line_was_lost.md)
+- [A repeat took the time of a request whose line was lost](repeat_takes_the_time_of_a_request_whose_line_was_lost.md) (open)
 - [A padded stay outlived its erasure at the predecessor](padded_stay_outlives_its_erasure_at_the_predecessor.md)
 - [A stay's restored erasure forgot the predecessor](restored_stay_erasure_forgets_the_predecessor.md)
 - [A correction from before the upgrade was undone, and then kept out](upgraded_correction_is_undone_and_then_kept_out.md)
@@ -889,6 +889,20 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [Taking a label back with `--as-of` restores an undone merge](label_taken_back_with_as_of_restores_an_undone_merge.md)
 - [An undated version of a stranger's chart joined an earlier merge](undated_version_of_a_dated_stranger_joins_an_earlier_merge.md)
 - [A merge that was made anew took a later stranger](merge_that_is_made_anew_takes_a_later_stranger.md)
+- [A short timeout for workers kept a busy site off Ray](short_worker_timeout_keeps_a_busy_site_off_ray.md)
+- [An erased patient is served while a restored trail cannot be compared](erased_patient_is_served_while_a_restored_trail_cannot_be_compared.md) (open)
+- [A removed holder keeps an erased patient after a restore of every node](removed_holder_keeps_an_erased_patient_after_a_restore_of_every_node.md) (open)
+- [A restart during the comparison ends a restored site's wait](restart_during_the_comparison_ends_a_restored_sites_wait.md) (open)
+- [A restored erasure let its member serve again while retraining](restored_erasure_lets_its_member_serve_again_while_retraining.md)
+- [A recovery took the asker from a retried request at a fast clock](recovery_takes_the_asker_from_a_retried_request_at_a_fast_clock.md)
+- [A new onset is refused when the start moves a second time](new_onset_is_refused_when_the_start_moves_a_second_time.md) (open)
+- [A folder's later part let an old part undo a retraction](later_part_of_a_folder_lets_an_old_part_undo_a_retraction.md)
+- [A folder of two requests could not replace what it had loaded](folder_of_two_requests_cannot_replace_what_it_loaded.md)
+- [Linked files hid their manifest from a replacement](linked_files_hide_their_manifest_from_a_replacement.md)
+- [Fresh Patients let an old job's labels replace newer ones](fresh_patients_let_an_old_jobs_labels_replace_newer_ones.md)
+- [An arterial pressure was dropped if its panel also named the CVP](arterial_pressure_is_dropped_if_its_panel_also_names_cvp.md)
+- [One Group's empty increment was lost in another's export](empty_increment_of_one_group_is_lost_in_anothers_export.md)
+- [A log without its files passed with another Group's export](log_without_its_files_passes_with_another_groups_export.md)
 - [The test of upgrades failed on another kind of processor](upgrade_test_fails_on_another_kind_of_processor.md)
 - [A nightly list made every start slow](nightly_list_makes_every_start_slow.md)
 - [The audit of a changed learner said to try again for ever](audit_of_a_changed_learner_says_to_try_again_for_ever.md)

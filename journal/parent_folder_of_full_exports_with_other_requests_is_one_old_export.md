@@ -6,10 +6,6 @@
 
 **The cause.** Different requests in one folder count as the parts of one export, which had only the time of the earliest.
 
-**The fix.** Such an export is still whole as of its earliest request. But a stay is now as new as the latest part that has one of its results. A file belongs to the nearest folder with a manifest or a log. Parts that share one folder keep the earliest time, since nothing says which file is whose.
+**What was tried.** We gave a stay the time of the latest part that has one of its results. That passed the script, but [refused a folder's own replacement](folder_of_two_requests_cannot_replace_what_it_loaded.md) and [undid a retraction](later_part_of_a_folder_lets_an_old_part_undo_a_retraction.md), which d5d8d780 does not, so it is undone. Splitting the folder would also split a nightly export that takes one request for each Group.
 
-**What was weighed.** Splitting the folder would also split a nightly export that takes one request for each Group. Its increments would then continue only one of the parts. Giving every stay the latest time would let another Group's new part help an old one to undo a retraction.
-
-**The cost.** Once such a folder is loaded, `--fhir-replace` changes its stays only from a newer export, as with [separate exports of results](../tests/known_bugs/inputs/replacement_refuses_separate_exports_of_results.py).
-
-**The test.** [Its script](../tests/known_bugs/fixed/parent_folder_of_full_exports_with_other_requests_is_one_old_export.py).
+**The test.** [Its script](../tests/known_bugs/inputs/parent_folder_of_full_exports_with_other_requests_is_one_old_export.py) is an expected failure.

@@ -6,12 +6,6 @@
 
 **The cause.** A line that is later than its erasure counted as a repeat only within a `gap`, and this trail had an `unwitnessed`.
 
-**The fix.** It counts as a repeat within an `unwitnessed` too, if the trail notes that this very request got no 202.
+**What was tried.** We counted a line as a repeat within an `unwitnessed` too, if that request had got no 202. That passed the script, but [took the asker from honest requests](recovery_takes_the_asker_from_a_retried_request_at_a_fast_clock.md), which is likelier, so it is undone.
 
-**What else was weighed.** Every recovery writes an `unwitnessed`. So without the last condition, a site whose clock is a little fast would lose the asker and the case of its earlier erasures.
-
-**The cost.** At such a site, a request whose reply was lost shortly before a recovery is shown as a repeat.
-
-**What is left.** [The lost request gets no line](repeat_during_a_halt_hides_a_lost_request.md). The trail notes only the first refused request of each person and case, so a further one can still take the lost request's time.
-
-**The test.** [Its script](../tests/known_bugs/fixed/repeat_takes_the_time_of_a_request_whose_line_was_lost.py).
+**The test.** [Its script](../tests/known_bugs/reports/repeat_takes_the_time_of_a_request_whose_line_was_lost.py) is an expected failure.

@@ -29,13 +29,8 @@ pub fn cause_of(app: &App, status: &ErasureStatus) -> Option<Request> {
         if has_failed { next } else { first }
     })?;
     // The same person may have asked again after the trail had lost their first request.
-    // Where the ledger only cannot rule that out, a later time alone may come from a fast clock.
-    let covers =
-        |gap: &tamsin_office::Event| gap.since <= Some(accepted_at) && accepted_at <= gap.at;
-    let may_be_repeat = first.requested_at > accepted_at
-        && (app.office.may_lack_request(asked_for, accepted_at)
-            || (app.office.is_noted_as_unconfirmed(&first)
-                && app.office.gaps().iter().any(covers)));
+    let may_be_repeat =
+        first.requested_at > accepted_at && app.office.may_lack_request(asked_for, accepted_at);
     (!may_be_repeat).then_some(first)
 }
 

@@ -111,7 +111,7 @@ pub fn read_export(
     let mut newest = (Vec::new(), LeftOut::default());
     let (mut gaps, mut begins_with_increment) = (Vec::new(), false);
     let (mut coverage, mut are_subsets) = (Coverage::default(), Vec::new());
-    let (mut export_times, mut folder_times) = (Vec::new(), Vec::new());
+    let mut export_times = Vec::new();
     let mut last_made = None;
     for (number, files) in oldest_first(exports)?.into_iter().enumerate() {
         let mut download = Download::default();
@@ -136,7 +136,6 @@ pub fn read_export(
         begins_with_increment |= coverage.lacks_beginning();
         export_times.push(download.as_of());
         last_made = last_made.max(download.last_made());
-        folder_times.push(download.times_by_folder());
         are_subsets.push(download.subsetted().is_some());
         newest = identities(&server.patients, naming);
         let sorting = Sorting::new(&server, &labels, judge(&server, &newest.0, naming));
@@ -234,7 +233,7 @@ pub fn read_export(
             admitted: date_of_admission(&server, index).or(former_date),
             rows,
         });
-        export.times.push(past.times(&coverage, &folder_times));
+        export.times.push(past.times(&coverage, &export_times));
         export.dates.push(past.dates);
         export.label_lines.push(stay.line);
     }

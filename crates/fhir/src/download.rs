@@ -167,9 +167,6 @@ pub(crate) struct Download {
     losses: BTreeMap<PathBuf, Vec<usize>>,
 }
 
-/// See [`Download::times_by_folder`].
-pub(crate) type FolderTimes = BTreeMap<PathBuf, Timestamp>;
-
 /// What a line of an export held.
 pub(crate) struct Taken {
     /// The type of the resource, if Tamsin reads that type.
@@ -391,21 +388,26 @@ impl Download {
 
     /// The time up to which the manifests or logs say that the export has every change.
     pub fn as_of(&self) -> Option<Timestamp> {
-        self.times_by_folder().into_values().min()
+        let time_of = |(_, taken, request): (_, &str, Option<&str>)| {
+            let taken: Timestamp = taken.parse().ok()?;
+            Some(
+                request
+                    .and_then(asked_until)
+                    .map_or(taken, |until| until.min(taken)),
+            )
+        };
+        self.stated_times().filter_map(time_of).min()
     }
 
-    /// The same for each folder that has a manifest or a log. They differ if several requests make up the export.
-    pub fn times_by_folder(&self) -> FolderTimes {
-        let mut times = FolderTimes::new();
-        for (path, taken, request) in self.stated_times() {
-            if let (Some(folder), Ok(taken)) = (path.parent(), taken.parse::<Timestamp>()) {
-                let until = request.and_then(asked_until);
-                let time = until.map_or(taken, |until| until.min(taken));
-                let earliest = times.entry(folder.into()).or_insert(time);
-                *earliest = time.min(*earliest);
-            }
-        }
-        times
+    /// Whether both state the very same `transactionTime` for some request, as far as they quote it.
+    pub fn shares_a_request(&self, other: &Self) -> bool {
+        let instant = |time: &str| time.parse::<Timestamp>().ok();
+        self.stated_times().any(|(_, time, request)| {
+            other.stated_times().any(|(_, its_time, its_request)| {
+                instant(time) == instant(its_time)
+                    && request.zip(its_request).is_none_or(|(a, b)| a == b)
+            })
+        })
     }
 
     /// The latest `transactionTime`, whatever the request asked for.

@@ -33,15 +33,19 @@ pub fn exports_among(files: Vec<PathBuf>) -> Result<Vec<Vec<PathBuf>>, ExportErr
     let (logs, others): (Vec<_>, Vec<_>) = exports
         .into_values()
         .partition(|part| part.iter().all(|file| is_log(file)));
-    let (first_log, mut exports) = (others.len(), Vec::<(_, Vec<PathBuf>)>::new());
+    let (first_log, mut exports) = (others.len(), Vec::<(Download, Vec<PathBuf>)>::new());
     for (place, part) in others.into_iter().chain(logs).enumerate() {
-        let Some(time) = Download::described_in(&part)?.as_of() else {
+        let described = Download::described_in(&part)?;
+        if described.as_of().is_none() {
             return Ok(vec![files]);
-        };
-        // A log that lies apart is about the export of its time. If there is none, it is an export without files.
-        match exports.iter_mut().find(|(other, _)| *other == time) {
+        }
+        // A log that lies apart is about the export of its request. If there is none, it is an export without files.
+        match exports
+            .iter_mut()
+            .find(|(other, _)| other.shares_a_request(&described))
+        {
             Some((_, export)) if place >= first_log => export.extend(part),
-            _ => exports.push((time, part)),
+            _ => exports.push((described, part)),
         }
     }
     Ok(exports.into_iter().map(|(_, export)| export).collect())

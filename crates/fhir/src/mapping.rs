@@ -244,10 +244,8 @@ impl Mapping {
             Some(rules) => rules.is_empty(),
             None => !RELATED_CODES.contains_key(code),
         };
-        let concepts = [code, &observation.code]
-            .into_iter()
-            .chain(observation.body_site());
-        if !code.loinc_codes().any(is_foreign) && !is_other_pressure(rule.column, concepts) {
+        let around = std::iter::once(&observation.code).chain(observation.body_site());
+        if !code.loinc_codes().any(is_foreign) && !is_other_pressure(rule.column, code, around) {
             return Some(rule);
         }
         // Only a code that the hospital itself has added to the mapping settles the doubt.

@@ -1,22 +1,19 @@
 //! What each export of a series has made of a stay.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
-use std::sync::Arc;
 use std::time::SystemTime;
 
 use jiff::Timestamp;
 use tamsin_records::{Day, Row};
 
 use crate::chart::{Chart, label};
-use crate::download::FolderTimes;
 use crate::labels::Labels;
 use crate::moment::Moment;
 use crate::resources::Patient;
 use crate::series::{Beginning, Coverage};
 use crate::server::{Observed, Server};
 use crate::sorting::Sorting;
-use crate::version::{Retracted, Version};
+use crate::version::Retracted;
 
 /// The times that the manifests give a stay.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,8 +40,6 @@ pub(crate) struct Past {
     is_withdrawn: bool,
     /// The numbers of the exports that have the newest versions of its Observations.
     sources: BTreeSet<usize>,
-    /// The files that have those versions, each after the number of its export.
-    files: Vec<(usize, Arc<Path>)>,
     /// The numbers of the exports that show the Encounter as withdrawn or reinstated.
     turns: BTreeSet<usize>,
     /// The number of the first export of results that has its Encounter or a result.
@@ -70,36 +65,18 @@ impl Past {
         self.first_export = Some(self.first_export.map_or(number, |first| first.min(number)));
     }
 
-    fn note_source(&mut self, Version { export, path, .. }: &Version) {
-        self.sources.insert(*export);
-        if !self
-            .files
-            .iter()
-            .rev()
-            .any(|(_, file)| Arc::ptr_eq(file, path))
-        {
-            self.files.push((*export, path.clone()));
-        }
-    }
-
     fn note_result(&mut self, observed: &Observed) {
-        self.note_source(&observed.version);
+        self.sources.insert(observed.version.export);
         self.note_export(observed.version.export);
         let times = self.first_result.into_iter().chain(observed.time);
         self.first_result = times.min_by_key(|time| time.order());
     }
 
-    /// `exported` has the times of each export.
-    pub fn times(&self, coverage: &Coverage, exported: &[FolderTimes]) -> Option<StayTimes> {
-        let of_files = self.files.iter().filter_map(|(export, file)| {
-            file.ancestors()
-                .find_map(|folder| exported[*export].get(folder))
-        });
+    /// `exported` has the time of each export.
+    pub fn times(&self, coverage: &Coverage, exported: &[Option<Timestamp>]) -> Option<StayTimes> {
         let exports = self.sources.union(&self.turns);
         let newest = exports
-            .filter_map(|&export| exported[export].values().min())
-            .chain(of_files)
-            .copied()
+            .filter_map(|&export| exported[export])
             .fold(coverage.whole_until(&self.sources, true)?, Ord::max);
         // A withdrawn stay has no results that could be outdated.
         let whole = coverage
@@ -167,10 +144,7 @@ pub(crate) fn add_export<'a>(
     pasts: &mut [Past],
 ) {
     let mut charts = Vec::from_iter(pasts.iter().map(|_| Chart::default()));
-    for past in pasts.iter_mut() {
-        past.sources.clear();
-        past.files.clear();
-    }
+    pasts.iter_mut().for_each(|past| past.sources.clear());
     for (index, observed) in server.observations.iter().enumerate() {
         for stay in sorting.stays_of(observed) {
             charts[stay].extend(&observed.readings);
@@ -184,7 +158,7 @@ pub(crate) fn add_export<'a>(
                 .into_iter()
                 .chain(sorting.stays_of(observed))
             {
-                pasts[stay].note_source(&observed.version);
+                pasts[stay].sources.insert(observed.version.export);
                 pasts[stay]
                     .retracted
                     .get_or_insert_default()

@@ -34,22 +34,35 @@ const OTHER_ABBREVIATIONS: [&str; 16] = [
 /// "PA" is the pulmonary artery only before an English word. In Romance languages it is the arterial pressure.
 const WORDS_AFTER_PA: [&str; 4] = ["systolic", "diastolic", "mean", "pressure"];
 
-/// Whether `column` is a blood pressure, and one of a value's `concepts` puts it outside the arteries
-/// of the body.
+/// Whether `column` is a blood pressure, and a value's `code` or one of the concepts `around` it puts it
+/// outside the arteries of the body.
 pub(crate) fn is_other_pressure<'a>(
     column: Column,
-    mut concepts: impl Iterator<Item = &'a Concept>,
+    code: &Concept,
+    mut around: impl Iterator<Item = &'a Concept>,
 ) -> bool {
-    COLUMNS.contains(&column.name()) && concepts.any(names_other_place)
+    let says_arterial =
+        |text: &str| words(&text.to_lowercase()).any(|word| matches!(word, "arterial" | "abp"));
+    // A panel's name may list all its pressures, so an abbreviation there yields to the value's own name.
+    COLUMNS.contains(&column.name())
+        && (names_other_place(code, true)
+            || around.any(|concept| names_other_place(concept, !code.texts().any(says_arterial))))
 }
 
-fn names_other_place(concept: &Concept) -> bool {
+fn words(text: &str) -> impl Iterator<Item = &str> {
+    text.split(|c: char| !c.is_alphabetic())
+        .filter(|word| !word.is_empty())
+}
+
+fn names_other_place(concept: &Concept, do_abbreviations_count: bool) -> bool {
     let has_such_word = |text: &str| {
         let text = text.to_lowercase();
-        let (words, mut previous) = (text.split(|c: char| !c.is_alphabetic()), "");
-        words.filter(|word| !word.is_empty()).any(|word| {
-            (std::mem::replace(&mut previous, word) == "pa" && WORDS_AFTER_PA.contains(&word))
-                || OTHER_ABBREVIATIONS.contains(&word)
+        let mut previous = "";
+        words(&text).any(|word| {
+            let is_abbreviation = (std::mem::replace(&mut previous, word) == "pa"
+                && WORDS_AFTER_PA.contains(&word))
+                || OTHER_ABBREVIATIONS.contains(&word);
+            (is_abbreviation && do_abbreviations_count)
                 || OTHER_STEMS.iter().any(|stem| word.starts_with(stem))
         })
     };

@@ -47,8 +47,9 @@ def check() -> str:
     c.kill("site-4")
     c.start("site-4")
     need(within(60, is_whole), "BUG: a restart has brought the alarm back")
-    (receipt,) = erase(c, "site-1", "site-4|lost")
+    (receipt,) = erase(c, "site-1", "lost")
     need(receipt["state"] == "complete", "BUG: the erasure of the patient who was written off stays open")
+    need(receipt["outcome"] == "erased", "BUG: the write-off has taken the patient off the roster")
     return "ok"
 
 

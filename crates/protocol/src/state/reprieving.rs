@@ -60,8 +60,9 @@ impl State {
         if self.reprieves.duration_ms() == 0 {
             return Vec::new();
         }
-        let pseudonyms = requests.iter().map(|request| request.pseudonym);
-        pseudonyms
+        // Only a request that comes back says where it was first made.
+        let new = requests.iter().filter(|request| request.asked_at.is_none());
+        new.map(|request| request.pseudonym)
             .filter(|&id| self.erasures.get(id).is_none() && !self.set_aside.contains(id))
             .flat_map(|id| self.erasures.waiting_for(id).map(move |site| (site, id)))
             .collect()

@@ -434,7 +434,8 @@ fn times_for_labels(revision: &Revision, times: &StayTimes, mut as_of: AsOf) -> 
     let corrected = BTreeSet::from_iter(revision.versions.keys().map(|&(_, hour)| hour));
     let has_corrections =
         !revision.lacks_versions && as_of.values_ms >= times.latest_but_for(&corrected);
-    if as_of.values_ms.is_some() && (has_corrections || as_of.last_export_ms >= times.latest()) {
+    let is_of_later_job = as_of.last_export_ms >= times.latest().max(times.labels_ms);
+    if as_of.values_ms.is_some() && (has_corrections || is_of_later_job) {
         as_of.values_ms = as_of.values_ms.max(times.latest());
     }
     as_of

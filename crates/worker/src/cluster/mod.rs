@@ -37,6 +37,9 @@ const CROWDING: Duration = LINGER.saturating_add(Duration::from_secs(5));
 /// The placer reports every second, unless the head has stopped answering it.
 const HEAD_SILENCE: Duration = Duration::from_secs(15);
 
+/// The least time that a placer gets to load Ray and join. It sends no pulses, as a worker would.
+const JOINING_PATIENCE: Duration = Duration::from_secs(60);
+
 /// How often a machine is asked again to sweep a run.
 const SWEEP_GAP: Duration = Duration::from_secs(2);
 
@@ -127,6 +130,8 @@ impl Cluster {
         let (placer, orders) = Process::spawn(launch, &["--place"], audience)?;
         let state = Arc::<Mutex<State>>::default();
         let (news, its_state) = (orders.try_clone().map_err(failed)?, Arc::clone(&state));
+        let patience = launch.timeout.max(JOINING_PATIENCE);
+        news.set_read_timeout(Some(patience)).map_err(failed)?;
         let address = ray.address.clone();
         std::thread::spawn(move || {
             let why = listen(news, &its_state).unwrap_or_else(|_| "it does not answer".into());
@@ -407,6 +412,17 @@ mod tests {
         let room = [("a".into(), 1), ("b".into(), 1)];
         cluster.state().nodes.update(room.into());
         cluster
+    }
+
+    #[test]
+    fn a_short_timeout_for_workers_leaves_a_placer_time_to_join() {
+        let command = ["sh", "-c", "cat > /dev/null"].map(String::from);
+        let mut launch = Launch::new(command.into(), ".".into());
+        launch.timeout = Duration::from_secs(5);
+        let ray = toml::from_str("address = 'nowhere'").unwrap();
+        let cluster = Cluster::join(&launch, &ray, Audience::Site).unwrap();
+        let patience = lock(&cluster.orders).read_timeout().unwrap();
+        assert_eq!(patience, Some(JOINING_PATIENCE));
     }
 
     #[test]

@@ -78,7 +78,16 @@ pub fn ensure_no_time_is_hidden(paths: &[PathBuf], exports: &[Vec<PathBuf>]) -> 
         }
         // Some downloads put the resources into a folder below the manifest.
         let levels = if path.is_dir() { 1 } else { 2 };
-        for folder in fs::canonicalize(path)?.ancestors().skip(1).take(levels) {
+        // A symbolic link and its target may each lie beside the manifest.
+        let link = path
+            .is_symlink()
+            .then(|| std::path::absolute(path))
+            .transpose()?;
+        let places = Vec::from_iter(link.into_iter().chain([fs::canonicalize(path)?]));
+        for folder in places
+            .iter()
+            .flat_map(|place| place.ancestors().skip(1).take(levels))
+        {
             ensure!(
                 !(searched.insert(folder.to_owned()) && has_description(folder)),
                 "the manifest or log in {} does not date {}, so --fhir-replace could remove newer \

@@ -1,7 +1,12 @@
-"""An older export must remove nothing that a newer one in the same folder gave, however each was asked for (promise 126).
+"""A parent folder of two full exports is read as one old export if their requests differ at all (promise 126).
 
-Two full exports are loaded by their parent folder, and then the first with `--fhir-replace`. The second also asks for
-Locations. With `until`, they differ in `_until`, and with `group` in their Group.
+The second export also asks for Locations. Both are loaded by their parent folder, and get the first one's time. The
+first then removes the newer record under `--fhir-replace`, and exits with 0. With `until`, they differ in `_until`, and
+with `group` in their Group.
+
+`exports_among` in fhir/src/folders.rs splits a folder only if its requests differ in `_since`, or if the very same text
+was asked at two times. It would be right to keep dated exports of the same results apart however they were asked for.
+
 With `control`, the two folders are named one by one."""
 
 import sys

@@ -1,0 +1,28 @@
+"""A component that is named as an arterial pressure must be loaded, although its panel's name also lists the CVP.
+
+With `control`, the panel is called "Hemodynamics"."""
+
+import sys
+
+from fhir_series import export, load, person, pulse
+from fhir_stay import LOINC
+from harness import Cluster, need, run
+
+
+def check() -> str:
+    c = Cluster(1)
+    name = "Hemodynamics" if "control" in sys.argv else "Hemodynamics (ABP, CVP)"
+    components = [
+        {
+            "code": {"coding": [{"system": LOINC, "code": code}], "text": text},
+            "valueQuantity": {"value": value, "code": "mm[Hg]"},
+        }
+        for code, text, value in [("8480-6", "Arterial systolic pressure", 78), ("60985-9", "CVP", 8)]
+    ]
+    panel = pulse("anna", 2.5, valueQuantity=None, component=components) | {"code": {"text": name}}
+    full = export(c, "full", 24, "$export", [*person("anna"), pulse("anna", 0.5), panel])
+    need(load(c, full, anna="")[:2] == (0, 2), "BUG: the arterial pressure was left out")
+    return "ok"
+
+
+run(check)

@@ -1,0 +1,33 @@
+"""A removed hospital purges a patient, and its audit trail proves it. Every node is then rebooted and restored by the runbook from an earlier backup.
+That hospital has her records again and places her, and says nothing of it. Only the asker's `requests_lost` shows the loss.
+
+It breaks promise 9.
+The cause is that `lost_requests::note` (crates/api/src/routes/lost_requests.rs) ends a removed hospital's wait without reading its lines `patients_erased`.
+It would be right to purge the patients of those lines.
+
+With `control`, the hospital is not removed."""
+
+import sys
+
+from common import erase, put, rows
+from harness import Cluster, need, run
+from lost_ledger_steps import holds, remove_the_last, trail, undone_at_every_node, within
+
+
+def check() -> str:
+    c = Cluster(3, 1, "--shards", 1, "--slices", 1, "--lease", "2s")
+    put(c, "site-1", rows("other", range(1, 5)))
+    put(c, "site-3", rows("patient", range(1, 5), hr=95))
+    if "control" not in sys.argv:
+        remove_the_last(c)
+    with undone_at_every_node(c):
+        (receipt,) = erase(c, "site-1", "patient")
+        need(receipt["state"] == "complete", "set-up: the erasure is not complete")
+        need(any(event["action"] == "patients_erased" for event in trail(c, "site-3")), "set-up: no line")
+    need(
+        within(20, lambda: not holds(c, "site-3", "patient")), "BUG: the holder has the erased patient again"
+    )
+    return "ok"
+
+
+run(check)
