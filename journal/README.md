@@ -889,6 +889,10 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [Taking a label back with `--as-of` restores an undone merge](label_taken_back_with_as_of_restores_an_undone_merge.md)
 - [An undated version of a stranger's chart joined an earlier merge](undated_version_of_a_dated_stranger_joins_an_earlier_merge.md)
 - [A merge that was made anew took a later stranger](merge_that_is_made_anew_takes_a_later_stranger.md)
+- [A stay outlives its erasure at a predecessor that has other capitals](stay_outlives_its_erasure_at_a_predecessor_that_has_other_capitals.md) (open)
+- [An earlier duplicate of a merge with an assumed time is doubted once it changes](earlier_duplicate_of_a_merge_with_an_assumed_time_is_doubted_once_it_changes.md) (open)
+- [An unrelated later chart left a true duplicate in a draft](unrelated_later_chart_leaves_a_true_duplicate_in_a_draft.md)
+- [An older export revives a stay that its parent folder cancelled](older_export_revives_a_stay_that_its_parent_folder_cancelled.md) (open)
 - [A short timeout for workers kept a busy site off Ray](short_worker_timeout_keeps_a_busy_site_off_ray.md)
 - [An erased patient is served while a restored trail cannot be compared](erased_patient_is_served_while_a_restored_trail_cannot_be_compared.md) (open)
 - [A removed holder keeps an erased patient after a restore of every node](removed_holder_keeps_an_erased_patient_after_a_restore_of_every_node.md) (open)

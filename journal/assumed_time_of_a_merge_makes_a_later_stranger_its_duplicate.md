@@ -6,7 +6,7 @@
 
 **The cause.** The assumed time was kept as that of the merge, and so seemed to prove that he had had the number first.
 
-**The fix.** An assumed time dates no merge. The ledger's order decides, and such a merge goes last in its request unless a chart there has a later time.
+**The fix.** An assumed time dates no merge. The ledger's order decides, and such a merge goes last in its request unless a chart there has that number and a later time.
 
 **What it costs.** Under `--as-of`, a true duplicate that contradicts its survivor waits in a draft if the survivor had the number first, or the duplicate's traits change afterwards.
 

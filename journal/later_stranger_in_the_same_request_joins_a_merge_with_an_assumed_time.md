@@ -6,6 +6,6 @@
 
 **The cause.** [Our fix for assumed times](assumed_time_of_a_merge_makes_a_later_stranger_its_duplicate.md) at first moved every such merge to the end of its request.
 
-**The fix.** The merge keeps its place if any chart of the request has a later time.
+**The fix.** The merge keeps its place if any chart of the request has that number and a later time.
 
 **The test.** [Its script](../tests/known_bugs/fixed/later_stranger_in_the_same_request_joins_a_merge_with_an_assumed_time.py), which failed without the fix.

@@ -49,7 +49,8 @@ def check() -> str:
     need(within(60, is_whole), "BUG: a restart has brought the alarm back")
     (receipt,) = erase(c, "site-1", "lost")
     need(receipt["state"] == "complete", "BUG: the erasure of the patient who was written off stays open")
-    need(receipt["outcome"] == "erased", "BUG: the write-off has taken the patient off the roster")
+    outcome = c.ask("site-1", f"/v1/erasures/{receipt['id']}")["outcome"]
+    need(outcome == "erased", "BUG: the write-off has taken the patient off the roster")
     return "ok"
 
 

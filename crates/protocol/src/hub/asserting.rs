@@ -1,6 +1,6 @@
 //! Writing down what charts assert, and what an erasure makes of it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use itertools::Itertools;
 
@@ -25,12 +25,16 @@ const NUMBERS_EVER_MAX: usize = 16 * PERSON_IDENTIFIERS_MAX;
 const CARRIERS_EVER_MAX: usize = 16 * CARRIERS_MAX;
 
 /// Whether only the ledger's order will say which charts had the copied number that `chart` names in a merge.
-/// An assumed time does show that charts are later if the call's `latest_s` time is past it.
-fn has_undated_merge_by_number(chart: &Assertion, latest_s: Option<u32>) -> bool {
-    let is_by_number = |other: &Asserted| other.relation == Relation::Merged && !other.is_local;
-    let is_undated =
-        chart.updated_s.is_none() || chart.has_assumed_time() && chart.updated_s == latest_s;
-    is_undated && chart.others.iter().any(is_by_number)
+/// An assumed time does show that a chart is later, if the call's `latest_s` time with that number is past it.
+fn has_undated_merge_by_number(
+    chart: &Assertion,
+    latest_s: &HashMap<Pseudonym, Option<u32>>,
+) -> bool {
+    let is_by_number = |other: &&Asserted| other.relation == Relation::Merged && !other.is_local;
+    let mut merges = chart.others.iter().filter(is_by_number).peekable();
+    let is_latest = |merge: &Asserted| latest_s[&merge.identifier.pseudonym] == chart.updated_s;
+    merges.peek().is_some()
+        && (chart.updated_s.is_none() || chart.has_assumed_time() && merges.all(is_latest))
 }
 
 impl<'a> EntryBuilder<'a> {
@@ -47,9 +51,15 @@ impl<'a> EntryBuilder<'a> {
         let mut newcomers = BTreeMap::<Pseudonym, BTreeSet<Pseudonym>>::new();
         // One export may have the two charts of a merge in either order.
         let rows = charts.iter().enumerate();
-        let latest_s = charts.iter().filter_map(|chart| chart.updated_s).max();
+        let times_s = charts.iter().flat_map(|chart| {
+            chart
+                .others
+                .iter()
+                .map(|other| (other.identifier.pseudonym, chart.updated_s))
+        });
+        let latest_s = times_s.into_grouping_map().max();
         for (row, assertion) in
-            rows.sorted_by_key(|(_, chart)| has_undated_merge_by_number(chart, latest_s))
+            rows.sorted_by_key(|(_, chart)| has_undated_merge_by_number(chart, &latest_s))
         {
             let chart = assertion.chart.identifier.pseudonym;
             let position = self.next_position();
