@@ -8,6 +8,6 @@
 
 **The fix.** An assumed time dates no merge. The ledger's order decides, and such a merge goes last in its request unless a chart there has that number and a later time.
 
-**What it costs.** Under `--as-of`, a true duplicate that contradicts its survivor waits in a draft if the survivor had the number first, or the duplicate's traits change afterwards.
+**What it costs.** Under `--as-of`, a true duplicate that contradicts its survivor waits in a draft if the survivor had the number first, or the duplicate's traits change afterwards. An undated chart in the same request counts as earlier than the merge, [as it does without times](mistyped_number_joins_stranger_to_an_earlier_merge.md).
 
 **The test.** [Its script](../tests/known_bugs/fixed/assumed_time_of_a_merge_makes_a_later_stranger_its_duplicate.py), which failed without the fix.
