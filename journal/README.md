@@ -666,7 +666,7 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [Erasing a stay named unrelated hospitals as unsure](erasing_a_stay_names_unrelated_hospitals.md)
 - [An alias that two stays shared dropped out after a recovery](shared_alias_drops_out_after_a_recovery.md)
 - [`--fhir-replace` refuses the newest of separate exports of results (open)](replacement_refuses_separate_exports_of_results.md)
-- [A stay that d5d8d780 dated by an export of Patients refused its own series](stay_dated_by_an_export_of_patients_refuses_its_own_series.md)
+- [A stay that d5d8d780 dated by an export of Patients refused its own series](stay_dated_by_an_export_of_patients_refuses_its_own_series.md) (open)
 - [A retraction got another selection's time](retraction_in_a_second_selection_gets_the_firsts_time.md)
 - [A late increment made the whole series outdated](late_increment_makes_the_whole_series_outdated.md)
 - [Fresh Patients let an old export undo a retraction](fresh_patients_let_an_old_export_undo_a_retraction.md)
@@ -889,6 +889,12 @@ These are the README's [known issues](../README.md#known-issues). Most are fixed
 - [Taking a label back with `--as-of` restores an undone merge](label_taken_back_with_as_of_restores_an_undone_merge.md)
 - [An undated version of a stranger's chart joined an earlier merge](undated_version_of_a_dated_stranger_joins_an_earlier_merge.md)
 - [A merge that was made anew took a later stranger](merge_that_is_made_anew_takes_a_later_stranger.md)
+- [A later stranger who is listed before a merge with an assumed time is erased](later_stranger_listed_before_a_merge_with_an_assumed_time_is_erased.md) (open)
+- [A later chart with one merged number leaves the duplicate of another in a draft](later_chart_with_one_merged_number_leaves_the_duplicate_of_another_in_a_draft.md) (open)
+- [A linked folder hides its manifest from a replacement](linked_folder_hides_its_manifest_from_a_replacement.md) (open)
+- [A series is refused if its log spells the request another way](series_is_refused_if_its_log_spells_the_request_another_way.md) (open)
+- [A blood pressure was dropped if its panel named the CVP, and it was not called arterial](blood_pressure_is_dropped_if_its_panel_names_cvp_and_it_is_not_called_arterial.md)
+- [An old job with fresh Patients removed a newer onset](old_job_with_fresh_patients_removes_a_newer_onset.md)
 - [A stay outlives its erasure at a predecessor that has other capitals](stay_outlives_its_erasure_at_a_predecessor_that_has_other_capitals.md) (open)
 - [An earlier duplicate of a merge with an assumed time is doubted once it changes](earlier_duplicate_of_a_merge_with_an_assumed_time_is_doubted_once_it_changes.md) (open)
 - [An unrelated later chart left a true duplicate in a draft](unrelated_later_chart_leaves_a_true_duplicate_in_a_draft.md)

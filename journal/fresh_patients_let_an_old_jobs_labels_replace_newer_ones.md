@@ -6,8 +6,6 @@
 
 **The cause.** [The time of the last export](stay_dated_by_an_export_of_patients_refuses_its_own_series.md) was compared only with that of the values.
 
-**The fix.** It must be no earlier than the labels' time either.
-
-**What it costs.** A second undated correction to the labels of a stay that d5d8d780 dated by its Patients needs a later export.
+**The fix.** Comparing it with the labels' time too [was not enough](old_job_with_fresh_patients_removes_a_newer_onset.md), so that fix is undone.
 
 **The test.** [Its script](../tests/known_bugs/fixed/fresh_patients_let_an_old_jobs_labels_replace_newer_ones.py), which failed without the fix.

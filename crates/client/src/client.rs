@@ -238,13 +238,12 @@ impl Client {
         options: StaysOptions,
     ) -> Result<StaysReply, Error> {
         let mut path = format!("/v1/stays?replace={}", options.replace);
-        for (name, time) in [
-            ("as_of", options.as_of),
-            ("values_as_of", options.values_as_of),
-            ("last_export_at", options.last_export_at),
-        ] {
-            path.extend(time.map(|time| format!("&{name}={time}")));
-        }
+        path.extend(options.as_of.map(|time| format!("&as_of={time}")));
+        path.extend(
+            options
+                .values_as_of
+                .map(|time| format!("&values_as_of={time}")),
+        );
         let body = self.columns.to_csv(stays).into();
         match options.accept_implausible {
             true => self.post_plausible(&path, Format::Csv, body).await,

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use jiff::SignedDuration;
 use tamsin_records::{Day, Row, Stay};
@@ -78,8 +77,6 @@ pub struct Export {
     pub gaps: Vec<String>,
     /// Whether any of those is more than a doubt about whose a stay is.
     pub may_lack_results: bool,
-    /// The latest `transactionTime` of any export.
-    pub last_made: Option<SystemTime>,
     /// The ids of the Patients that the last export has.
     pub last_patients: BTreeSet<String>,
     /// The first export's manifest says that it has only what changed since some time.
@@ -112,7 +109,6 @@ pub fn read_export(
     let (mut gaps, mut begins_with_increment) = (Vec::new(), false);
     let (mut coverage, mut are_subsets) = (Coverage::default(), Vec::new());
     let mut export_times = Vec::new();
-    let mut last_made = None;
     for (number, files) in oldest_first(exports)?.into_iter().enumerate() {
         let mut download = Download::default();
         for path in files {
@@ -135,7 +131,6 @@ pub fn read_export(
         }
         begins_with_increment |= coverage.lacks_beginning();
         export_times.push(download.as_of());
-        last_made = last_made.max(download.last_made());
         are_subsets.push(download.subsetted().is_some());
         newest = identities(&server.patients, naming);
         let sorting = Sorting::new(&server, &labels, judge(&server, &newest.0, naming));
@@ -166,7 +161,6 @@ pub fn read_export(
         presumed_intensive: 0,
         gaps,
         may_lack_results: false,
-        last_made: last_made.map(SystemTime::from),
         last_patients: server
             .patients
             .iter()

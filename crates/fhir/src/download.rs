@@ -410,12 +410,6 @@ impl Download {
         })
     }
 
-    /// The latest `transactionTime`, whatever the request asked for.
-    pub fn last_made(&self) -> Option<Timestamp> {
-        let times = self.stated_times();
-        times.filter_map(|(_, taken, _)| taken.parse().ok()).max()
-    }
-
     /// Each sign that the export is not whole.
     pub fn gaps(&self) -> Vec<String> {
         let mut gaps = self.gaps_by_manifest();

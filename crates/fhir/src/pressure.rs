@@ -41,12 +41,18 @@ pub(crate) fn is_other_pressure<'a>(
     code: &Concept,
     mut around: impl Iterator<Item = &'a Concept>,
 ) -> bool {
-    let says_arterial =
-        |text: &str| words(&text.to_lowercase()).any(|word| matches!(word, "arterial" | "abp"));
-    // A panel's name may list all its pressures, so an abbreviation there yields to the value's own name.
+    let says_arterial = |text: &str| {
+        words(&text.to_lowercase()).any(|word| matches!(word, "arterial" | "art" | "abp" | "nibp"))
+    };
+    // A panel's name may list all its pressures, so an abbreviation there counts only if no name is arterial.
     COLUMNS.contains(&column.name())
         && (names_other_place(code, true)
-            || around.any(|concept| names_other_place(concept, !code.texts().any(says_arterial))))
+            || around.any(|concept| {
+                names_other_place(
+                    concept,
+                    !code.texts().chain(concept.texts()).any(says_arterial),
+                )
+            }))
 }
 
 fn words(text: &str) -> impl Iterator<Item = &str> {

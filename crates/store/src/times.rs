@@ -14,9 +14,6 @@ pub struct AsOf {
     /// When the site received the load. A correction that states no time is noted under this one,
     /// since its source cannot have known it any later.
     pub received_ms: u64,
-    /// When the last export that came with the labels was made, even if it has no measurements.
-    #[serde(skip)]
-    pub last_export_ms: Option<u64>,
 }
 
 /// Whether both times are known, and the first is the later.

@@ -93,7 +93,6 @@ fn times(values: Option<Timestamp>, labels: Option<Timestamp>) -> Result<AsOf> {
         values_ms: values.map(|time| time.0),
         labels_ms: labels.map(|time| time.0),
         received_ms: now.0,
-        last_export_ms: None,
     })
 }
 
@@ -122,10 +121,7 @@ pub async fn load_stays(
     };
     let (batch, pseudonyms) =
         read(&app, &caller, request, schema, options.accept_implausible).await?;
-    let as_of = AsOf {
-        last_export_ms: options.last_export_at.map(|time| time.0),
-        ..times(options.values_as_of.or(options.as_of), options.as_of)?
-    };
+    let as_of = times(options.values_as_of.or(options.as_of), options.as_of)?;
     let mode = match options.replace {
         true => LoadMode::ReplaceStays,
         false => LoadMode::WholeStays,

@@ -39,10 +39,6 @@ pub struct StaysOptions {
     /// The time of the measurements alone, if the labels have another or none.
     #[param(inline, nullable = false)]
     pub values_as_of: Option<Timestamp>,
-    /// The time of a later export that came with the labels, such as one of Patients. A stay that
-    /// changes no value may then correct its labels although the stored one is as new as that.
-    #[param(inline, nullable = false)]
-    pub last_export_at: Option<Timestamp>,
 }
 
 /// What became of a load of records, now durable.

@@ -26,7 +26,6 @@ fn send(chart: &mut Chart, sent: Sent, days: &[u16], time_ms: Option<u64>) -> bo
         values_ms: time_ms,
         labels_ms: time_ms,
         received_ms: NOW_MS,
-        last_export_ms: None,
     };
     let taken = chart.take(STAY, &stay, sent, as_of);
     let is_taken = taken.is_ok_and(|taken| !taken.is_date_left_out);

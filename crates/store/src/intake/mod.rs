@@ -428,14 +428,11 @@ impl Changes {
 /// The times by which to judge the labels of a whole stay whose `revision` changes no value.
 ///
 /// Its measurements are not outdated if it shows all their versions, and only the corrected hours have
-/// a later time. A load that stated none has dated those by its arrival. Labels that come with a later
-/// export are not those of an old job either. Release d5d8d780 gave every stay that export's time.
+/// a later time. A load that stated none has dated those by its arrival.
 fn times_for_labels(revision: &Revision, times: &StayTimes, mut as_of: AsOf) -> AsOf {
     let corrected = BTreeSet::from_iter(revision.versions.keys().map(|&(_, hour)| hour));
-    let has_corrections =
-        !revision.lacks_versions && as_of.values_ms >= times.latest_but_for(&corrected);
-    let is_of_later_job = as_of.last_export_ms >= times.latest().max(times.labels_ms);
-    if as_of.values_ms.is_some() && (has_corrections || is_of_later_job) {
+    let is_up_to_date = as_of.values_ms >= times.latest_but_for(&corrected);
+    if as_of.values_ms.is_some() && is_up_to_date && !revision.lacks_versions {
         as_of.values_ms = as_of.values_ms.max(times.latest());
     }
     as_of

@@ -30,7 +30,6 @@ fn at(time_ms: impl Into<Option<u64>>) -> AsOf {
         values_ms: time_ms,
         labels_ms: time_ms,
         received_ms: NOW_MS,
-        last_export_ms: None,
     }
 }
 

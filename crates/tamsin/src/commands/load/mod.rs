@@ -108,7 +108,7 @@ pub fn run(args: Args) -> Result<()> {
             accept_implausible: true,
             replace: args.fhir.fhir_replace,
             as_of: args.as_of,
-            ..StaysOptions::default()
+            values_as_of: None,
         };
         let upload = stays::upload(&site, export, options);
         let (total, refused) = runtime.block_on(upload).context(UNFINISHED)?;

@@ -10,13 +10,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use tamsin_client::shapes::{LoadReply, StaysOptions, Timestamp};
+use tamsin_client::shapes::{LoadReply, StaysOptions};
 use tamsin_client::{Client, retry};
 use tamsin_fhir::{Export, StayTimes};
 use tamsin_records::Stay;
 
 use super::add;
-use super::rehearsal::runs_previous_release;
 use crate::progress;
 use crate::target::PATIENCE;
 
@@ -53,12 +52,10 @@ pub async fn upload(
     let (mut total, mut values_removed, mut refused) =
         (LoadReply::default(), 0, Refused::default());
     let bar = progress::bar("stays loaded", Some(export.stays.len() as u64));
-    let last_export_at = later_export(site, &export).await?;
     let send = async |stays: &[Stay], values_as_of, replace| {
         let options = StaysOptions {
             replace,
             values_as_of,
-            last_export_at,
             ..options
         };
         retry(PATIENCE, || site.load_whole_stays(stays, options)).await
@@ -97,15 +94,6 @@ pub async fn upload(
         eprintln!("Removed {values_removed} stored values that the export withdraws or replaces.");
     }
     Ok((total, refused))
-}
-
-/// The time of the last export, if some stay has an earlier one and the site can be told.
-async fn later_export(site: &Client, export: &Export) -> Result<Option<Timestamp>> {
-    let is_earlier = |times: &StayTimes| Some(times.newest) < export.last_made;
-    if !export.times.iter().flatten().any(is_earlier) || runs_previous_release(site).await? {
-        return Ok(None);
-    }
-    Ok(export.last_made.map(Timestamp::from))
 }
 
 /// The newest go first, so that a time which the site refuses is refused before anything is stored.

@@ -1,4 +1,8 @@
-"""A full export and a later export of Patients that d5d8d780 has loaded must take a corrected label after the upgrade (promise 126).
+"""Release d5d8d780 has loaded a full export and a later export of Patients. After the upgrade, the same series with a corrected label is refused as outdated.
+
+It breaks promise 126.
+The cause is that this release gave each stay the time of the last export, while now only exports of results count (crates/fhir/src/past.rs).
+It would be right to take the correction.
 
 With `control`, this release makes the first load too."""
 
