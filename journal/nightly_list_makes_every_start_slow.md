@@ -14,6 +14,6 @@
 | With `Taken::attribute` sorted | 302,000 |
 | With `Chronicle::apply` sorted too | 100,000 |
 
-A start still replays every request, and we did not time it against d5d8d780 again.
+A start still replays every request, and we did not time it against d5d8d780 again. **The finder's own limit is still missed:** in one run on a very busy machine, the start took 2.5 times as much of the processor as after short lists, where it demands under twice.
 
 **The tests.** `a_long_list_that_is_sent_again_takes_no_read_for_each_identifier` in `crates/office/src/taken.rs` counts the reads that go backwards, and failed with 107,897 of them. [The script](../tests/known_bugs/fixed/nightly_list_makes_every_start_slow.py) counts the reads of a real start, and failed without either change.

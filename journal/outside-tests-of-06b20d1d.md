@@ -20,6 +20,32 @@ These runs failed:
 - Two random runs of the runbooks timed out after a restore of every node, since they did not send the lost requests again. They led to three of the finds.
 - After a lost disk and a resend, 24 of 400 FHIR patients stayed missing, against 263 at d5d8d780. The 14 that were read all had a start that had moved.
 
+## Five tests of the fixes
+
+| fixes | finds | new with those fixes |
+|---|---|---|
+| Merges, assumed times, cancellations and audits | 6 | 5, of which three erased a stranger |
+| FHIR series and cards, at 10bef0c2 | 9 | 7 |
+| Restores and a repeat's time, at 10bef0c2 | 5 | 1 |
+| Stays at successors, merges, previews and lists, at 10bef0c2 | 3 | 2 |
+| The fixes of all those, at ae2e57ef | 6 | 3 |
+
+Five fixes did more harm than their bugs, and are undone: those for [a first merge under `--as-of`](first_merge_under_as_of_is_never_followed_if_the_chart_had_that_number.md), [a completed duplicate](true_duplicate_is_doubted_once_its_chart_is_completed.md), [two exports in one folder](parent_folder_of_full_exports_with_other_requests_is_one_old_export.md), [a repeat's time](repeat_takes_the_time_of_a_request_whose_line_was_lost.md) and [stays that Patients dated](stay_dated_by_an_export_of_patients_refuses_its_own_series.md). Each had let the product accept something that its input does not prove.
+
+## The last checks
+
+These ran side by side on 10bef0c2, at a load of 100 to 200. No failed run was repeated.
+
+| check | result |
+|---|---|
+| Promises with `mlp`, `mlp` alone and a Python learner, seeds 401002 to 401004 | All were kept, in 2.3M requests and 242 faults. |
+| Promises with `ridge`, seed 401001 | **Promise 66 broke once,** in 713,081 requests. A national number waited in a draft for which the judge knew no reason. We have not traced it. |
+| 50,000 simulator seeds, from 41000000 | **Seed 41033689 failed:** an identifier was erased although the officer was not shown it. We do not know whether the rules or the oracle are wrong. It fails at 06b20d1d too. |
+| Chaos at full size, seed 770105 | **It failed `recovers`** at its eighth fault, a crash during a recovery. After 300 s, the status of site-1 timed out. That status had taken up to 25 s before, and we have not proved that the load is the cause. Nothing else broke in 635,490 requests. |
+| The 268 earlier scripts | 260 passed. Seven of the others are [as before](outside-tests-of-50c21acd.md#the-earlier-scripts). `recovery_loses_complete_notice` timed out before its check, which we have not traced. |
+| Planted bugs, on 06b20d1d | Only 44 of 77 were tried. Of their 53 tests, 50 failed in the expected words. Those of `unknown-roster-holds-nobody` and `complete-before-the-rest-of-the-person` failed in other words, and that of `stale-members` ran out of time. One bug no longer built, and is mended. |
+| An upgrade from d5d8d780 to ae2e57ef under load, with a lost ledger afterwards | It passed. |
+
 ## Leads
 
 None of these has a script. [The earlier leads](outside-tests-of-50c21acd.md#leads) stand too, unless a bug's page has taken them up.

@@ -25,17 +25,12 @@ Every test found further bugs, so none of these areas can be called finished.
 | Resumed hubs, refused loads and restored trails | 7150419f | Five bugs. |
 | All the fixes up to then, in [four tests](outside-tests-of-50c21acd.md) | 50c21acd | 27 bugs. All three runs of the check of promises failed. |
 | The fixes of those, in [four more](outside-tests-of-50c21acd.md#four-tests-of-e79c60db) | e79c60db | 47 bugs, about 20 of them new with the fixes. Four fixes were undone. |
+| All the fixes up to then, in [six tests](outside-tests-of-06b20d1d.md) | 06b20d1d | 31 bugs. The check of promises and seven upgrades passed. |
+| The fixes of those, in [five more](outside-tests-of-06b20d1d.md#five-tests-of-the-fixes) | up to ae2e57ef | 29 bugs, 18 of them new with the fixes. Five fixes were undone. |
 
 ## Fixes that no independent test has seen
 
-These are all the commits after e79c60db.
-
-- [A site keeps its erasures in scratch files](sites_memory_grows_with_every_erasure.md) (4a038c27). This is the largest, and touches every erasure and load.
-- The bounds on drafts, quotas, welcomes, trails and certificates (b3e417b2 to 9fa83623, and 33f365b3).
-- The readiness of candidates, audits of copies and of removed hospitals, and a learner's errors (aaf83fc8 to f48830f9).
-- Telling etcd clusters apart, and which write-off or word ends a recovery (7561bbea).
-- Assumed times of charts, resent restorations, lost cancellations and deadlines (6a35716e to 201bb373).
-- The check of a whole load before it stores anything, and series of exports (the commits from there to d0b70c3f).
+Commit fce36a2f undoes one fix, and widens the words that mark a pressure as arterial. Independent tests only read the latest fixes to the console and to signing in, and an audit's second try. They tried the time for joining Ray only with a mock.
 
 Three designs keep giving relatives of their bugs. A resend infers from checksums which of two undated values was confirmed. A series of FHIR exports is judged by what its files happen to say. After a restore of every node, an audit trail stands in for the ledger.
 
@@ -70,11 +65,10 @@ They found most as strict as before, or stricter. Two that had become weaker are
 
 ## What was not checked
 
-- The last upgrade from d5d8d780 under load was to e79c60db, and later fixes have added an event and a field. The check of promises has not run since 50c21acd.
 - The tests of 70aaced7, of owed erasures in parts, of spent reserves and of two invitations were not seen to fail in Rust. The mere check of a load, a restored site's slow replay and a long receipt for a site of d5d8d780 have no test here.
 - Many new Rust tests were not seen to fail without their fixes, although the scripts of their bugs did.
-- Chaos at full size, 50,000 new simulator seeds, the planted bugs, a whole check of promises for each learner and a run that fills a hub's cache are still to be done. [The cost in speed](what-the-fixes-cost.md) was last measured at 4b287b8f, before the scratch files.
+- [Three of the last checks failed](outside-tests-of-06b20d1d.md#the-last-checks), and are not traced. Chaos at full size has not run on a quiet machine, and 33 planted bugs were not tried.
 
 ## Leads without a script
 
-Placeholder dates in older folders may rule out true matches. The newest leads are on [the page of the last tests](outside-tests-of-50c21acd.md#leads).
+Placeholder dates in older folders may rule out true matches. The newest leads are on [the page of the last tests](outside-tests-of-06b20d1d.md#leads).
