@@ -208,7 +208,13 @@ impl Chart {
             encounter,
             ..Revision::default()
         };
-        let hours = BTreeSet::from_iter(stored.iter().chain(sent).map(|row| row.hour));
+        let hours = BTreeSet::from_iter(
+            stored
+                .iter()
+                .chain(sent)
+                .map(|row| row.hour)
+                .chain(self.revised_hours(encounter)),
+        );
         for hour in hours {
             let (held, versions) = (of_hour(stored, hour).first(), of_hour(sent, hour));
             let newest = versions.last().filter(|row| row.has_values());
@@ -234,7 +240,7 @@ impl Chart {
                 revision.values_removed += u64::from(is_removed);
 
                 // After one correction, no part of the former series has the stored value and ends in another.
-                let may_restart = old.is_some() && (shown, seen) == (1, 2);
+                let may_restart = (shown, seen) == (old.is_some().into(), 2);
                 let count = match is_unproven || is_taken_back {
                     true => OVERRULED,
                     false if is_vouched_for && is_current && may_restart => RESTARTED + shown,
