@@ -142,12 +142,7 @@ impl Past {
         for (hour, versions) in &mut self.hours {
             let mut row = present.remove(hour).unwrap_or(Row::empty(*hour));
             row.label = Some(label(*hour, self.admitted, onset));
-            versions.pop_if(|last| {
-                Row {
-                    label: row.label,
-                    ..*last
-                } == row
-            });
+            versions.pop_if(|last| *last == row);
             versions.push(row);
         }
     }

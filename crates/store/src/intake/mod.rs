@@ -381,7 +381,7 @@ impl Changes {
             let mut versions = of_hour(sent, hour).iter().map(Some);
             versions.any(|row| !values_differ(held, row) && !labels_differ(held, row))
         };
-        let mut hours = self.of_labels.intersection(&self.of_values).peekable();
+        let mut hours = self.of_labels.iter().peekable();
         hours.peek().is_some() && hours.all(is_shown)
     }
 
