@@ -182,7 +182,16 @@ impl Chart {
             false => as_of,
         };
         let are_labels_in_doubt = !is_vouched_for && as_of.labels_ms.is_none();
+        let first_versions = Vec::from_iter(
+            sent.chunk_by(|a, b| a.hour == b.hour)
+                .map(|versions| versions[0]),
+        );
+        let began_replaced = !are_labels_moved
+            && !changes.of_labels.is_empty()
+            && onset(&first_versions)
+                .is_some_and(|first| times.former_onsets.contains(&Some(first)));
         if changes.have_older_values(&times, as_of)
+            || (are_labels_in_doubt && began_replaced)
             || (are_labels_in_doubt && changes.had_replaced_onset(stored, sent, &times))
             || changes.have_older_labels(&times, labelled, is_vouched_for || are_labels_moved)
         {
