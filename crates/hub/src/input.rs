@@ -2,7 +2,7 @@
 
 use ed25519_dalek::VerifyingKey;
 use tamsin_protocol::hub::{Hub, LinkId};
-use tamsin_protocol::{Call, CallId, Entry, LogIndex, Query, Reply, ToHub, ToSite, WireFormat};
+use tamsin_protocol::{Call, CallId, Entry, LogIndex, Query, Reply, ToHub, ToSite};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
 use crate::Error;
@@ -15,7 +15,7 @@ pub(crate) const INPUTS_MAX: usize = 4_096;
 pub(crate) type Caller = (LinkId, CallId);
 
 pub(crate) enum Input {
-    Connected(LinkId, Box<VerifyingKey>, WireFormat, mpsc::Sender<ToSite>),
+    Connected(LinkId, Box<VerifyingKey>, mpsc::Sender<ToSite>),
     Disconnected(LinkId),
     /// The permit is the message's room in its link's window, given back once it is handled.
     Message(LinkId, Box<ToHub>, OwnedSemaphorePermit),

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use tamsin_ledger::{Dialect, Error, Ledger, Outcome, Settings, WitnessFile};
 use tamsin_node::clock;
 use tamsin_protocol::hub::Write;
-use tamsin_protocol::{Entry, Event, LogIndex, Vocabulary};
+use tamsin_protocol::{Entry, Event, LogIndex};
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -40,7 +40,6 @@ pub(crate) async fn open(
     let dialect = Dialect {
         mark,
         epoch_begun_by,
-        vocabulary: Vocabulary::NEWEST.0,
     };
     tamsin_ledger::open_marking(settings, Some(dialect), Some(witness)).await
 }

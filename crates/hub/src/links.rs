@@ -12,7 +12,7 @@ use tamsin_node::crowd::{Crowd, Place};
 use tamsin_node::link::{FrameReader, FrameWriter, Listener};
 use tamsin_node::wire::{self, Inbox};
 use tamsin_protocol::hub::{self as rules, LinkId};
-use tamsin_protocol::{SiteId, ToHub, WireFormat, encoded_bytes};
+use tamsin_protocol::{SiteId, ToHub, encoded_bytes};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::timeout;
 
@@ -92,8 +92,7 @@ impl Link {
         };
 
         let (outbox, queue) = mpsc::channel(wire::OUTBOX_MESSAGES);
-        let connected =
-            Input::Connected(self.id, Box::new(key), WireFormat(reader.format()), outbox);
+        let connected = Input::Connected(self.id, Box::new(key), outbox);
         _ = self.inputs.send(connected).await;
         let receiving = async {
             match site {

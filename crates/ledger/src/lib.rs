@@ -144,11 +144,6 @@ pub trait Ledger: Send + Sync {
     /// The most sites that another voting hub reports.
     fn sites_linked_elsewhere(&self) -> u32;
 
-    /// The [`Dialect::vocabulary`] of each other hub that is up.
-    fn vocabularies_elsewhere(&self) -> Vec<u8> {
-        Vec::new()
-    }
-
     /// What the scrub has found in this hub's archive.
     fn integrity(&self) -> Integrity;
 }
@@ -169,8 +164,6 @@ pub struct Dialect {
     pub mark: Mark,
     /// The epoch that an entry begins, if any. Each recovery from a loss begins a higher one.
     pub epoch_begun_by: fn(&[u8]) -> Option<u32>,
-    /// Says which kinds of entry this hub can read. The ledger only passes it on to the other hubs.
-    pub vocabulary: u8,
 }
 
 /// Like [`open`], and the ledger appends a mark whenever it is founded anew from the archives, or

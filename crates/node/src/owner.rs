@@ -22,7 +22,7 @@ const PREFIX: &str = "written-by-";
 /// Comes between the key and the format. Earlier releases show it in their refusal.
 const BEFORE_FORMAT: &str = ".needs-a-release-that-reads-format-";
 /// Raise this whenever the last release would misread anything that a node now writes.
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 
 /// Refuses `folder` if a node with another identity or a later release wrote it, and otherwise marks
 /// it as this one's.

@@ -297,11 +297,6 @@ impl LinkChange {
         )
     }
 
-    /// Whether it needs wire format 9.
-    pub(crate) fn is_unknown_to_earlier_hubs(&self) -> bool {
-        self.is_recalled() || matches!(self.action, LinkAction::Rehearse(..))
-    }
-
     /// How many links a list of identifiers stands for.
     pub fn links_in(person: &[Identifier]) -> usize {
         person.len() * person.len().saturating_sub(1) / 2

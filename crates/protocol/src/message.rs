@@ -72,17 +72,16 @@ pub enum ToHub {
     Pieces(Vec<Piece>),
     /// Answers [`ToSite::RosterPart`], and asks for the next.
     RosterPartReceived,
-    /// Before a welcome, an operator's word that no machine's disk has gone back in time. It needs
-    /// wire format 9.
+    /// Before a welcome, an operator's word that no machine's disk has gone back in time.
     NothingRestored,
-    /// Ahead of the hello, the erased stays that the site knows of, if any. It needs wire format 9.
+    /// Ahead of the hello, the erased stays that the site knows of, if any.
     ExpectsStays(StaysDigest),
-    /// Right behind the hello, and whenever it changes. It needs wire format 9.
+    /// Right behind the hello, and whenever it changes.
     Unexplained(Unexplained),
-    /// Goes with the [`Self::Offer`] that follows. It needs wire format 9.
+    /// Goes with the [`Self::Offer`] that follows.
     MemberReport(MemberReport),
     /// Whether the site has yet to compare the links in its restored audit trail with the ledger. If so, it
-    /// says that ahead of each hello too. It needs wire format 9.
+    /// says that ahead of each hello too.
     LinksToShow(bool),
 }
 
@@ -214,17 +213,17 @@ pub enum Call {
     CheckLoad(Vec<Pseudonym>),
     /// Lets a halt end without these sites, as [`Call::Vouch`] does, but vouches for nothing.
     Excuse(Vec<SiteId>),
-    /// Takes back a [`Call::Enrol`] of patients of whom the site has written nothing. It needs wire format 9.
+    /// Takes back a [`Call::Enrol`] of patients of whom the site has written nothing.
     Unenrol {
         pseudonyms: Vec<Pseudonym>,
         commitment: Commitment,
     },
-    /// Comes ahead of requests for which nobody may have looked for rewritten numbers. It needs wire format 9.
+    /// Comes ahead of requests for which nobody may have looked for rewritten numbers.
     NoteUnsearched,
     /// Like [`Call::Reconfigure`], but only while the hospitals' decisions and admissions have this
-    /// [fingerprint](crate::governance::Governance::fingerprint). It needs wire format 9.
+    /// [fingerprint](crate::governance::Governance::fingerprint).
     ReconfigureIf(Digest, ConfigChange),
-    /// Like [`Call::Erase`], for requests that only an audit trail remembers. It needs wire format 9.
+    /// Like [`Call::Erase`], for requests that only an audit trail remembers.
     EraseAgain(Vec<ErasureOrder>, Vec<crate::Vouched>),
 }
 
@@ -256,7 +255,7 @@ pub enum Reply {
     /// Nothing was enrolled, because an erasure may be about to take these patients with it.
     HeldBack(Vec<Pseudonym>),
     /// Nothing was enrolled, because these numbers were erased only for being on a patient's chart, and
-    /// may be somebody else's. It needs wire format 9.
+    /// may be somebody else's.
     Unclaimed(Vec<Pseudonym>),
 }
 
@@ -365,19 +364,19 @@ pub enum ToSite {
     /// Ahead of a welcome, answers a [`ToHub::ExpectsStays`] that was right. The welcome then lists only
     /// the stays that the site owes.
     StaysAsExpected,
-    /// The site gets no lease until the hub has heard more of these keepers. It needs wire format 9.
+    /// The site gets no lease until the hub has heard more of these keepers.
     AwaitingKeepers {
         keepers: Vec<SiteId>,
         hubs_voting: u32,
     },
     /// How the hospitals' reports in the [`Self::Version`] that follows differ from those in the
-    /// session's last. It needs wire format 9.
+    /// session's last.
     MemberReports(Arc<[(SiteId, Option<MemberReport>)]>),
     /// Earlier leaders gave the reprieves through this log index, so this one may take them for younger
-    /// than they are. It needs wire format 9.
+    /// than they are.
     ReprievesInherited { through: LogIndex },
     /// In place of a welcome: the ledger is halted, and no member's operator has consented to its
-    /// recovery. It needs wire format 9.
+    /// recovery.
     AwaitingConsent,
 }
 

@@ -11,7 +11,7 @@ use crate::sealing::{Sample, Sampling};
 use crate::trail::{DamagedDeposit, Deposit, Deposited, TrailMark, TrailPage, TrailPlace};
 use crate::{
     Digest, ErasureStatus, LogIndex, Manifest, Millis, PatientLink, Position, Preview, Pseudonym,
-    Seal, SiteId, Stage, StatusList, Tag, Voucher, WaitingLink, WireFormat,
+    Seal, SiteId, Stage, StatusList, Tag, Voucher, WaitingLink,
 };
 
 /// How far a site has come with a candidate.
@@ -127,23 +127,6 @@ pub enum Query {
     TrailMark,
     /// A voucher for each of these lists of erased identifiers.
     Vouchers(Vec<Vec<Pseudonym>>),
-}
-
-impl Query {
-    /// The first format that has it. A hub that speaks an earlier one is not asked, and the answer is
-    /// [`Answer::NotFound`].
-    pub(crate) fn wire_format(&self) -> WireFormat {
-        match self {
-            Self::ChartAuthors(_)
-            | Self::DraftsFrom(_)
-            | Self::TrailMark
-            | Self::Vouchers(_)
-            | Self::FormerErasers
-            | Self::FormerHolders(_)
-            | Self::Unclaimed(_) => WireFormat::NEWEST,
-            _ => WireFormat::PREVIOUS,
-        }
-    }
 }
 
 /// The proofs that a hub gives.

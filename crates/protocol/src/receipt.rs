@@ -40,7 +40,7 @@ pub enum Subject {
     RemovalKept(SiteId),
     /// Which recoveries have held their fences.
     FenceHolds(FenceHolds),
-    /// That a process of a site has joined. It needs wire format 9.
+    /// That a process of a site has joined.
     Start(Start),
     /// That the roster of a removed hospital has this patient. Sites get it only sealed.
     Enrolled(SiteId, Pseudonym),

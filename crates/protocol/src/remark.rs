@@ -9,7 +9,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Evidence, Position, Pseudonym, SiteId, Vocabulary};
+use crate::{Evidence, Position, Pseudonym, SiteId};
 
 /// A [`Remark`], and the pair that it is on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,15 +102,7 @@ impl Remark {
 
     /// Whether sites keep a receipt for it. They cannot read the others, which only sealed copies have.
     pub(crate) fn has_receipt(self) -> bool {
-        self.vocabulary() == Vocabulary::FIRST
-    }
-
-    /// The first vocabulary that has it.
-    pub(crate) fn vocabulary(self) -> Vocabulary {
-        match self {
-            Self::Drafted { .. } | Self::Unsourced { .. } => Vocabulary::SECOND,
-            _ => Vocabulary::FIRST,
-        }
+        !matches!(self, Self::Drafted { .. } | Self::Unsourced { .. })
     }
 
     /// Whether a pair that has this remark need not keep `other`.

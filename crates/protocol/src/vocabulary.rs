@@ -1,16 +1,13 @@
-//! Which kinds of event every hub can read.
+//! Which kinds of event a ledger may hold, and so under which rules its entries are replayed.
 //!
-//! Every hub applies every entry, so one event that an older hub cannot read would stop that hub. A
-//! release that adds a kind of event, or a variant of anything inside one, therefore gives it the next
-//! *vocabulary*. Hubs tell each other which vocabulary they read. Once all of them read the new one, the
-//! leader writes [`Event::Vocabulary`], and only later entries may use it.
-//!
-//! Code that makes such an event must first ask [`State::may_hold`], and do without it until then.
+//! A release that adds a kind of event, or changes the effect of one, takes the next *vocabulary*. A hub
+//! names it with [`Event::Vocabulary`] in the entry with which it takes the lead. So a leader always
+//! writes under the newest, and a hub of an earlier release stops at that entry and asks to be upgraded.
 
 use serde::{Deserialize, Serialize};
 
 #[cfg(doc)]
-use crate::{Event, State};
+use crate::Event;
 
 /// A set of kinds of event. Each has all those of the one before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -20,8 +17,15 @@ impl Vocabulary {
     /// What a ledger may hold before it names a vocabulary. Hubs that read less cannot share a
     /// federation with this release, since they have no wire format in common with it.
     pub const FIRST: Self = Self(1);
-    /// What the releases after d5d8d780 add. Rules that they changed apply from the event that names it.
+    /// What release 58204880 added.
     pub const SECOND: Self = Self(2);
+    /// What release 0.2.0 adds.
+    pub const THIRD: Self = Self(3);
     /// The newest that this release reads.
-    pub const NEWEST: Self = Self::SECOND;
+    pub const NEWEST: Self = Self::THIRD;
+
+    /// The vocabularies that follow this one, oldest first. Each has a migration, so none is skipped.
+    pub fn later(self) -> impl Iterator<Item = Self> {
+        (self.0 + 1..=Self::NEWEST.0).map(Self)
+    }
 }

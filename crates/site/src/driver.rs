@@ -238,10 +238,10 @@ impl Driver {
     fn handle(&mut self, input: Input) {
         let leader = self.leader.as_ref().map(|(link, _)| *link);
         match input {
-            Input::Greeted(link, hub, wire_format, outbox) => {
+            Input::Greeted(link, hub, outbox) => {
                 self.last_leader.store(hub, Ordering::Relaxed);
                 self.leader = Some((link, outbox));
-                self.rules.greeted_speaking(wire_format);
+                self.rules.greeted();
             }
             Input::Message(link, message, _place) if Some(link) == leader => {
                 self.rules.receive(lease_clock::now(), *message, &self.disk);

@@ -1,7 +1,7 @@
 //! All that the rest of the site can tell the driver.
 
 use tamsin_protocol::site::{ClientRequest, Outcome, Recalled, Site};
-use tamsin_protocol::{Bookmark, Layout, LogIndex, ToHub, ToSite, WireFormat};
+use tamsin_protocol::{Bookmark, Layout, LogIndex, ToHub, ToSite};
 use tamsin_unlearn::Report;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
@@ -13,7 +13,7 @@ pub(crate) type Waiter = oneshot::Sender<Outcome>;
 
 pub(crate) enum Input {
     /// The hub of this number says that it leads, and takes messages here.
-    Greeted(LinkId, u8, WireFormat, mpsc::Sender<ToHub>),
+    Greeted(LinkId, u8, mpsc::Sender<ToHub>),
     /// The permit is held until the message is handled, so that a hub cannot flood the queue.
     Message(LinkId, Box<ToSite>, OwnedSemaphorePermit),
     Disconnected(LinkId),

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tamsin_node::link;
 use tamsin_node::wire::{self, Inbox};
 use tamsin_node::{SiteConfig, Trust};
-use tamsin_protocol::{ToHub, ToSite, WireFormat};
+use tamsin_protocol::{ToHub, ToSite};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep};
 
@@ -76,12 +76,7 @@ async fn receive_all(
     let ToSite::Greeting = inbox.receive().await? else {
         return Err(invalid("the hub spoke before it greeted"));
     };
-    _ = inputs.send(Input::Greeted(
-        link,
-        hub,
-        WireFormat(inbox.format()),
-        outbox,
-    ));
+    _ = inputs.send(Input::Greeted(link, hub, outbox));
     let room = Arc::new(Semaphore::new(MESSAGES_MAX));
     loop {
         let message: ToSite = inbox.receive().await?;

@@ -113,15 +113,8 @@ impl Site {
         loop {
             let mut page = match self.ask(query.clone()).await {
                 Ok(Answer::Drafts(page)) => page,
-                // A hub of the previous release has only the first page.
-                Err(Error::NotFound) => return Ok(all),
                 other => return Err(other?.into()),
             };
-            if !page.is_empty() && !self.with_rules(|rules| rules.hub_dates_drafts()).await? {
-                let now_ms = tamsin_node::clock::wall_ms();
-                page.iter_mut()
-                    .for_each(|each| each.date(each.link.position, now_ms));
-            }
             // The last page may have ended in the middle of the draft with which this one begins.
             if let Query::DraftsFrom(start) = query {
                 all.retain(|each: &WaitingLink| each.link.position < start);

@@ -32,10 +32,6 @@ impl Losses {
         Some((dialect.mark)())
     }
 
-    pub fn dialect(&self) -> Option<Dialect> {
-        self.dialect
-    }
-
     /// Saves that the archive is about to be cut.
     pub async fn note_cut(&self) -> Result<(), Error> {
         let path = self.unmarked.clone();

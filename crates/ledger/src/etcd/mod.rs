@@ -93,7 +93,6 @@ struct View {
     /// This hub's last report of its sites, and when it was made.
     sites_linked: Option<(u32, Instant)>,
     sites_linked_elsewhere: u32,
-    vocabularies_elsewhere: Vec<u8>,
 }
 
 /// What an attempt to extend the archive from etcd came to.
@@ -313,10 +312,6 @@ impl Ledger for Etcd {
 
     fn sites_linked_elsewhere(&self) -> u32 {
         self.replica.view().sites_linked_elsewhere
-    }
-
-    fn vocabularies_elsewhere(&self) -> Vec<u8> {
-        self.replica.view().vocabularies_elsewhere.clone()
     }
 
     fn integrity(&self) -> Integrity {

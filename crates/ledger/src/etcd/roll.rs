@@ -101,7 +101,5 @@ impl Roll {
         view.votes_until = own.and_then(|own| Some(own.changed_at? + SILENCE));
         view.voting = self.voters().count() as u32;
         view.sites_linked_elsewhere = most_sites.unwrap_or(0);
-        let others = self.present().filter(|&(hub, _)| hub != replica.hub);
-        view.vocabularies_elsewhere = others.map(|(_, status)| status.vocabulary).collect();
     }
 }

@@ -67,8 +67,6 @@ pub(super) struct HubStatus {
     pub epoch: Option<Epoch>,
     /// What its [witness](crate::witness) says of the archive.
     pub standing: Standing,
-    /// See [`Dialect::vocabulary`](crate::Dialect::vocabulary).
-    pub vocabulary: u8,
 }
 
 impl HubStatus {

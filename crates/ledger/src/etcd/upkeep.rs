@@ -146,7 +146,6 @@ impl Upkeep {
             sites_linked: report.map_or(0, |(sites, _)| sites),
             epoch: self.epoch,
             standing: replica.archive.witness.standing(),
-            vocabulary: replica.losses.dialect().map_or(0, |own| own.vocabulary),
         })
     }
 

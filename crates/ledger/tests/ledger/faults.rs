@@ -320,7 +320,6 @@ async fn an_etcd_that_went_back_or_was_lost_while_the_hubs_were_stopped_gets_a_m
     hubs.start_external();
     grow(&hubs, 0, &mut log.clone(), "lost", 5).await;
     hubs.dialect = Some(tamsin_ledger::Dialect {
-        vocabulary: 1,
         mark,
         epoch_begun_by: |_| None,
     });

@@ -53,28 +53,6 @@ async fn a_hub_learns_how_many_sites_reach_another_for_as_long_as_that_one_says_
     until("the report lapses", lapsed).await;
 }
 
-#[tokio::test]
-async fn a_hub_learns_the_vocabulary_of_each_other_hub_for_as_long_as_that_one_is_up() {
-    let mut hubs = Hubs::with_external(2).await;
-    hubs.stop(0).await;
-    hubs.dialect = Some(Dialect {
-        vocabulary: 7,
-        mark: || "restored".into(),
-        epoch_begun_by: |_| None,
-    });
-    hubs.start_all().await;
-    let arrived = async || (hubs.get(1).vocabularies_elsewhere() == [7]).then_some(());
-    until("the vocabulary arrives", arrived).await;
-    hubs.stop(0).await;
-    let lapsed = async || {
-        hubs.get(1)
-            .vocabularies_elsewhere()
-            .is_empty()
-            .then_some(())
-    };
-    until("the vocabulary lapses", lapsed).await;
-}
-
 /// Of five hubs, a majority is still waiting when the second joins.
 #[tokio::test]
 async fn members_that_are_slow_to_open_their_ports_form_a_cluster() {
@@ -174,7 +152,6 @@ async fn a_hub_that_is_too_far_behind_to_lead_does_not_count_as_voting() {
 async fn found_from_two_histories(rotten: &[(usize, &str)]) {
     let mut hubs = Hubs::with_external(3).await;
     hubs.dialect = Some(Dialect {
-        vocabulary: 1,
         mark: || "restored".into(),
         epoch_begun_by: |entry| entry.starts_with(b"halt").then_some(1),
     });

@@ -7,7 +7,6 @@
 use std::fmt;
 use std::io;
 
-use tamsin_protocol::WireFormat;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 const LAST_CHOICE: &[u8] = b"tamsin-formats";
@@ -22,11 +21,10 @@ pub struct Formats {
 }
 
 impl Formats {
-    /// Those of this release. A release that raises `newest` must go on speaking the newest format of
-    /// the release before it, so that nodes can be upgraded one at a time.
+    /// A release speaks one format. Raise it whenever the last release would misread a message.
     pub const SPOKEN: Self = Self {
-        oldest: WireFormat::PREVIOUS.0,
-        newest: WireFormat::NEWEST.0,
+        oldest: 10,
+        newest: 10,
     };
 
     /// What to offer in a handshake, best first.

@@ -358,7 +358,7 @@ impl EntryBuilder<'_> {
             pseudonyms,
             commitment,
         };
-        if !matches || !state.may_hold(&event) || !self.enrolling.insert(site) {
+        if !matches || !self.enrolling.insert(site) {
             return Err(Reply::Unavailable(
                 "these patients cannot leave the roster".into(),
             ));

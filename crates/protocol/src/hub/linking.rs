@@ -389,10 +389,6 @@ impl<'a> EntryBuilder<'a> {
         let started_at = attempt.started_at;
         let mut with_fresh_words = BTreeSet::new();
         for returned @ PairRemark { ends, remark } in remarks {
-            // A recovered ledger may be back at an earlier vocabulary, while a hub is down.
-            if remark.vocabulary() > self.state.vocabulary() {
-                continue;
-            }
             let pair = attempt.graph.pair(ends);
             with_fresh_words.extend(pair.fresh(started_at).map(|word| word.ends));
             attempt.note(returned);

@@ -61,7 +61,6 @@ pub use reconfiguring::PROPOSALS_A_SITE_MAX;
 pub use recovery::Precautions;
 use reprieves::Sightings;
 pub use roster_snapshot::{RosterSnapshot, SiteRoster};
-use session::Peer;
 use settings::GRACE_MS;
 pub use settings::Settings;
 use tamsin_tables::tables;
@@ -69,10 +68,7 @@ use vacancy::{Stopping, Vacancy};
 
 use crate::overview::{Keepers, Overview};
 use crate::state::quorum_of;
-use crate::{
-    CallId, Entry, Event, LogIndex, Millis, Reply, SiteId, State, ToHub, ToSite, Vocabulary,
-    WireFormat,
-};
+use crate::{CallId, Entry, Event, LogIndex, Millis, Reply, SiteId, State, ToHub, ToSite};
 
 /// A follower that sees the heartbeat change this often under one settled leader knows that the
 /// ledger was not just restored. One change proves nothing: it may be a lagging member catching up
@@ -111,9 +107,7 @@ pub struct Hub {
     vouched_to: LogIndex,
     /// Changes of heartbeat seen since the last [`Event::Lead`].
     heartbeats_seen: u32,
-    links: BTreeMap<LinkId, Peer>,
-    /// The newest vocabulary that every hub reads, if all of them have said. See [`Hub::set_vocabularies`].
-    common_vocabulary: Option<Vocabulary>,
+    links: BTreeMap<LinkId, VerifyingKey>,
     in_flight: Option<Write>,
     /// Whether the driver has yet to end a side touch, which may be one of an earlier term of office.
     has_side_touch: bool,
@@ -148,7 +142,6 @@ impl Hub {
             vouched_to: 0,
             heartbeats_seen: 0,
             links: BTreeMap::new(),
-            common_vocabulary: Some(Vocabulary::NEWEST),
             in_flight: None,
             has_side_touch: false,
             gathers_until: None,
@@ -299,23 +292,6 @@ impl Hub {
         self.hubs_voting = hubs_voting;
     }
 
-    /// Notes the newest vocabulary of each hub that is up, this one included. A hub that is down may
-    /// come back with any release, so the ledger takes up a new vocabulary only when all are up.
-    ///
-    /// Call it before each [`Hub::next_write`], unless every hub is known to run this release.
-    pub fn set_vocabularies(&mut self, vocabularies: &[Vocabulary]) {
-        let are_all_up = vocabularies.len() == usize::from(self.settings.hubs);
-        self.common_vocabulary = vocabularies.iter().copied().min().filter(|_| are_all_up);
-    }
-
-    /// The event that names a newer vocabulary than the ledger's, if every hub reads one.
-    fn next_vocabulary(&self) -> Option<Event> {
-        let is_newer = |common: &Vocabulary| *common > self.state.vocabulary();
-        self.common_vocabulary
-            .filter(is_newer)
-            .map(Event::Vocabulary)
-    }
-
     /// Notes whether this hub's own etcd member leads etcd, if the hub runs one. That hub takes over
     /// first, since its writes need one round trip where the others' need two.
     pub fn set_orders_writes(&mut self, now: Millis, orders_writes: Option<bool>) {
@@ -325,11 +301,7 @@ impl Hub {
     /// How many members reach this hub. A leader also counts those that it has just heard, since it
     /// closes links itself.
     pub fn sites_linked(&self, now: Millis) -> u32 {
-        let linked: BTreeSet<_> = self
-            .links
-            .values()
-            .map(|peer| peer.key.as_bytes())
-            .collect();
+        let linked: BTreeSet<_> = self.links.values().map(VerifyingKey::as_bytes).collect();
         let was_heard = |site| {
             self.silence_ms(now, site)
                 .is_some_and(|ms| ms < 2 * GRACE_MS)
@@ -391,12 +363,7 @@ impl Hub {
 
     /// A peer of this release has connected, and proven that it owns `key`.
     pub fn connect(&mut self, link: LinkId, key: VerifyingKey) {
-        self.connect_speaking(link, key, WireFormat::NEWEST);
-    }
-
-    /// Like [`Hub::connect`], for a peer of any release.
-    pub fn connect_speaking(&mut self, link: LinkId, key: VerifyingKey, wire_format: WireFormat) {
-        self.links.insert(link, Peer { key, wire_format });
+        self.links.insert(link, key);
         if let Role::Leading(leader) = &mut self.role {
             leader.ungreeted.push(link);
         }
@@ -412,16 +379,16 @@ impl Hub {
 
     /// An authentic message has arrived.
     pub fn receive(&mut self, now: Millis, link: LinkId, message: ToHub) {
-        if let (Role::Leading(leader), Some(peer)) = (&mut self.role, self.links.get(&link)) {
-            leader.receive(&self.state, &mut self.outputs, now, link, peer, message);
+        if let (Role::Leading(leader), Some(key)) = (&mut self.role, self.links.get(&link)) {
+            leader.receive(&self.state, &mut self.outputs, now, link, key, message);
         }
     }
 
     /// More of a long message has arrived, which is as good a sign of life as the pings behind it.
     pub fn arriving(&mut self, now: Millis, link: LinkId) {
         if let Role::Leading(leader) = &mut self.role
-            && let Some(peer) = self.links.get(&link)
-            && let Some(site) = self.state.site_of(peer.key.as_bytes())
+            && let Some(key) = self.links.get(&link)
+            && let Some(site) = self.state.site_of(key.as_bytes())
         {
             leader.hear(&self.state, now, site);
         }
@@ -447,7 +414,6 @@ impl Hub {
             self.follow(now);
         }
         let vacancy_wait_ms = self.wait_for_vacancy_ms();
-        let vocabulary = self.next_vocabulary();
         let events = match &mut self.role {
             _ if self.stopping.is_some() => self.last_events(now)?,
             Role::Following {
@@ -484,15 +450,11 @@ impl Hub {
                     return None;
                 }
                 leader.plan_version(&self.state, &mut self.outputs, now);
-                let events = leader.next_events(&self.state, now, wall_ms, vocabulary)?;
+                let events = leader.next_events(&self.state, now, wall_ms)?;
                 leader.gathering.note_write(now);
                 events
             }
         };
-        assert!(
-            events.iter().all(|event| self.state.may_hold(event)),
-            "no hub writes a kind of event until the ledger says that every hub can read it"
-        );
         self.in_flight = Some(if events.is_empty() {
             Write::Touch(self.state.last_index())
         } else {
@@ -524,7 +486,7 @@ impl Hub {
         } else if !self.witnessed {
             events.push(Event::Survey);
         }
-        events.extend(self.next_vocabulary());
+        events.extend(self.state.vocabulary().later().map(Event::Vocabulary));
         events.push(Event::Lead { hub: index, run });
         events
     }

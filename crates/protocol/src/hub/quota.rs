@@ -189,7 +189,7 @@ impl Quotas {
 
     /// An event for each reserve of which a day's share has been spent since the ledger was told, and
     /// for each daily quota of which an eighth has.
-    pub(super) fn take_notes(&mut self, state: &State, now: Millis) -> Vec<Event> {
+    pub(super) fn take_notes(&mut self, now: Millis) -> Vec<Event> {
         let Allowance {
             daily_bytes,
             reserve_bytes,
@@ -204,10 +204,7 @@ impl Quotas {
             (quota != Quota::Recovery).then_some((debt, Event::QuotaSpent { site, quota, bytes }))
         });
         let mut notes = Vec::new();
-        for (debt, note) in reserves
-            .chain(daily)
-            .filter(|(_, note)| state.may_hold(note))
-        {
+        for (debt, note) in reserves.chain(daily) {
             debt.noted = debt.repaid_at;
             notes.push(note);
         }

@@ -41,11 +41,9 @@ impl EntryBuilder<'_> {
             }
         }
         starts.retain(|_, start| state.lacks_start(*start));
-        let has_starts = !starts.is_empty();
-        let starts = Event::Starts(starts.into_values().collect());
-        // A recovered ledger may be back at an earlier vocabulary, while a hub is down.
-        if has_starts && state.may_hold(&starts) {
-            self.events.push(starts);
+        if !starts.is_empty() {
+            self.events
+                .push(Event::Starts(starts.into_values().collect()));
         }
         if holds != state.fence_holds() {
             self.events.push(Event::EarlierFenceHolds(holds));

@@ -3,8 +3,6 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use ed25519_dalek::VerifyingKey;
-
 use super::output::LinkId;
 use super::owed_transfer::OwedTransfer;
 use super::recovery::Questions;
@@ -14,8 +12,7 @@ use super::stay_transfer::StayTransfer;
 use crate::sealing::KeyringTree;
 use crate::{
     Attestation, Call, CallId, Claim, Hello, Incarnation, LogIndex, MemberReport, Millis,
-    Pseudonym, Query, SignedHead, SiteId, State, StaysDigest, Unexplained, WireFormat,
-    encoded_bytes,
+    Pseudonym, Query, SignedHead, SiteId, State, StaysDigest, Unexplained, encoded_bytes,
 };
 
 /// A site's calls are turned away once this many wait, or this many bytes of them.
@@ -25,12 +22,6 @@ const QUEUE_BYTES_MAX: usize = 16 << 20;
 const SHORT_LOOKUP_MAX: usize = 200;
 /// A long lookup is turned away once it has waited as long as a site does.
 const LOOKUP_WAIT_MS: Millis = 8_000;
-
-/// Who is at the other end of a link.
-pub(super) struct Peer {
-    pub(super) key: VerifyingKey,
-    pub(super) wire_format: WireFormat,
-}
 
 /// What a site has said ahead of its hello.
 #[derive(Default)]
@@ -43,7 +34,6 @@ pub(super) struct Preamble {
 /// A site's one conversation with the leader.
 pub(super) struct Session {
     pub(super) link: LinkId,
-    pub(super) wire_format: WireFormat,
     pub(super) incarnation: Incarnation,
     /// Until it is answered.
     pub(super) hello: Option<Hello>,
@@ -82,19 +72,13 @@ pub(super) struct Session {
 }
 
 impl Session {
-    pub(super) fn new(
-        link: LinkId,
-        wire_format: WireFormat,
-        preamble: &Preamble,
-        mut hello: Hello,
-    ) -> Self {
+    pub(super) fn new(link: LinkId, preamble: &Preamble, mut hello: Hello) -> Self {
         let site = hello.incarnation.site;
         let stays = StayTransfer::new(site, preamble.expected_stays);
         let owed = OwedTransfer::new(site);
         Self {
             roster: RosterTransfer::new(site, std::mem::take(&mut hello.roster), stays, owed),
             link,
-            wire_format,
             incarnation: hello.incarnation,
             has_unnoted_records: hello.has_unnoted_records,
             shown: hello.head,

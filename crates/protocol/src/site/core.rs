@@ -15,7 +15,7 @@ use super::versions::Versions;
 use crate::governance::{Governance, Unsound};
 use crate::{
     CallId, Commitment, Configuration, Digest, Millis, Pseudonym, Query, Quota, Receipt, Reply,
-    SignedConfiguration, SignedHead, SiteId, ToHub, WireFormat,
+    SignedConfiguration, SignedHead, SiteId, ToHub,
 };
 
 /// How long a client request waits for a quorum.
@@ -30,8 +30,6 @@ const REQUESTS_MAX: usize = 4_096;
 
 /// What outlives a session.
 pub(super) struct Core {
-    /// That of the link to the hub that greeted last.
-    pub(super) wire_format: WireFormat,
     pub(super) settings: Settings,
     pub(super) memory: Memory,
     /// What the records of the configuration in `memory` add up to.

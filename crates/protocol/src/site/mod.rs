@@ -45,7 +45,6 @@ use crate::systems::Declarations;
 use crate::{
     Bookmark, CallId, Contribution, Digest, Hello, Holding, LogIndex, Millis, Pseudonym, Purge,
     Quota, RosterStatus, SignedHead, SiteId, ToHub, ToSite, TrainingPlans, Unexplained, Welcome,
-    WireFormat,
 };
 
 /// How often a site asks for a lease, which is also how the hub knows that it lives.
@@ -90,7 +89,6 @@ impl Site {
         let core = Core {
             governance: replayed.unwrap_or_else(|| settings.founding.clone()),
             accepted: None,
-            wire_format: WireFormat::PREVIOUS,
             settings,
             saved: memory.head,
             memory,
@@ -140,15 +138,9 @@ impl Site {
         std::mem::take(&mut self.core.outputs)
     }
 
-    /// A hub of this release has said that it leads. The driver has closed the link to any hub that said
+    /// A hub has said that it leads. The driver has closed the link to any hub that said
     /// so before.
     pub fn greeted(&mut self) {
-        self.greeted_speaking(WireFormat::NEWEST);
-    }
-
-    /// Like [`Site::greeted`], for a hub of any release.
-    pub fn greeted_speaking(&mut self, wire_format: WireFormat) {
-        self.core.wire_format = wire_format;
         self.core.unenrolling.call = None;
         self.link = Link::Greeted;
         let core = &mut self.core;
@@ -158,12 +150,10 @@ impl Site {
             core.send(ToHub::Renew { asked_at });
         }
         self.expected_roster = ExpectedRoster::of(core);
-        if let Some(digest) = self.expected_roster.stays_digest(core)
-            && wire_format > WireFormat::PREVIOUS
-        {
+        if let Some(digest) = self.expected_roster.stays_digest(core) {
             core.send(ToHub::ExpectsStays(digest));
         }
-        if self.has_links_to_show && wire_format > WireFormat::PREVIOUS {
+        if self.has_links_to_show {
             core.send(ToHub::LinksToShow(true));
         }
         let hello = Hello {
@@ -196,7 +186,6 @@ impl Site {
         if let Some(word) = self.unexplained
             && !matches!(self.link, Link::Down)
             && self.leaving.is_none()
-            && self.core.wire_format > WireFormat::PREVIOUS
         {
             self.core.send(ToHub::Unexplained(word));
         }
@@ -206,7 +195,7 @@ impl Site {
     pub fn set_links_to_show(&mut self, stands: bool) {
         let is_news = std::mem::replace(&mut self.has_links_to_show, stands) != stands;
         let is_linked = !matches!(self.link, Link::Down) && self.leaving.is_none();
-        if is_news && is_linked && self.core.wire_format > WireFormat::PREVIOUS {
+        if is_news && is_linked {
             self.core.send(ToHub::LinksToShow(stands));
         }
     }
@@ -429,11 +418,10 @@ impl Site {
     pub fn say_nothing_was_restored(&mut self) -> bool {
         let lacks_lease = self.is_connected() && !self.core.serving.is_leased(self.advanced_at);
         let is_waiting = lacks_lease || matches!(self.link, Link::Greeted);
-        let can_tell = is_waiting && self.core.wire_format > WireFormat::PREVIOUS;
-        if can_tell {
+        if is_waiting {
             self.core.send(ToHub::NothingRestored);
         }
-        can_tell || self.is_connected()
+        is_waiting || self.is_connected()
     }
 
     /// The machine's clock has leapt, so it may have been resumed from a snapshot of its memory and its disk.
@@ -592,11 +580,6 @@ impl Site {
         self.core.memory.has_unknown_loss
     }
 
-    /// Whether the hub that last greeted the site says [when each draft began to wait](crate::WaitingLink::since_ms).
-    pub fn hub_dates_drafts(&self) -> bool {
-        self.core.wire_format > WireFormat::PREVIOUS
-    }
-
     /// See [`Memory::may_have_forgotten`].
     pub fn may_have_forgotten(&self) -> bool {
         self.core.memory.may_have_forgotten
@@ -716,8 +699,7 @@ impl Core {
             } else {
                 strays
             };
-            // Earlier releases' hubs take no checksums from a removed hospital.
-            let gives_back = !welcome.vouched && self.wire_format > WireFormat::PREVIOUS;
+            let gives_back = !welcome.vouched;
             let (mut seals, may_confirm) = (catch_up.unconfirmed, !self.is_removed() || gives_back);
             seals.retain(|(pseudonym, _)| may_confirm && !self.erased_strays.contains(pseudonym));
             let recovery = Recovery::open(self, history, &welcome, strays, seals);

@@ -8,7 +8,7 @@ use super::interface::{ClientRequest, Outcome, Output};
 use super::memory::Memory;
 use super::session::{Enrolment, Session};
 use crate::hub::CALL_PATIENTS_MAX;
-use crate::{Answer, Call, CallId, Holding, Millis, Pseudonym, Query, Reply, ToHub};
+use crate::{Call, CallId, Holding, Millis, Pseudonym, Query, Reply, ToHub};
 
 /// How long a session goes on after a refusal that calls for a new one. A site that is over its
 /// quota is refused in every session, and must have time to attest in each.
@@ -29,14 +29,10 @@ impl Session {
                     }
                     (id, Call::Confirm(core.holdings.confirm(holdings)))
                 }
-                ClientRequest::EraseAgain(orders, vouchers)
-                    if core.wire_format > crate::WireFormat::PREVIOUS =>
-                {
+                ClientRequest::EraseAgain(orders, vouchers) => {
                     (id, Call::EraseAgain(orders.clone(), vouchers.clone()))
                 }
-                ClientRequest::Erase(orders) | ClientRequest::EraseAgain(orders, _) => {
-                    (id, Call::Erase(orders.clone()))
-                }
+                ClientRequest::Erase(orders) => (id, Call::Erase(orders.clone())),
                 ClientRequest::Link(change) => {
                     let call = Call::Link(change.clone());
                     change.first_sent_at.get_or_insert(known_size);
@@ -53,14 +49,10 @@ impl Session {
                     }
                     (id, Call::Query(query.clone()))
                 }
-                ClientRequest::ReconfigureIf(seen, change)
-                    if core.wire_format > crate::WireFormat::PREVIOUS =>
-                {
+                ClientRequest::ReconfigureIf(seen, change) => {
                     (id, Call::ReconfigureIf(*seen, change.clone()))
                 }
-                ClientRequest::Reconfigure(change) | ClientRequest::ReconfigureIf(_, change) => {
-                    (id, Call::Reconfigure(change.clone()))
-                }
+                ClientRequest::Reconfigure(change) => (id, Call::Reconfigure(change.clone())),
                 ClientRequest::MarkTrail(mark) => (id, Call::MarkTrail(*mark)),
                 ClientRequest::NoteRuns(news) => (id, Call::NoteRuns(news.clone())),
                 ClientRequest::NoteUnsearched => (id, Call::NoteUnsearched),
@@ -71,24 +63,10 @@ impl Session {
         self.requests_sent = core.last_call;
         for (id, call) in calls {
             let request = core.requests.get(&id).map(|pending| &pending.request);
-            match call {
-                _ if matches!(request, Some(ClientRequest::ConfirmHere(_))) => {
-                    core.finish_once_saved(id, Outcome::Reply(Reply::Done));
-                }
-                Call::Query(query) if query.wire_format() > core.wire_format => {
-                    core.finish(id, Outcome::Reply(Reply::Answer(Answer::NotFound)));
-                }
-                Call::Link(change)
-                    if change.is_unknown_to_earlier_hubs()
-                        && core.wire_format == crate::WireFormat::PREVIOUS =>
-                {
-                    core.finish(id, Outcome::Reply(Reply::Linked(Box::default())));
-                }
-                // The erasure counts as unsearched anyway, if it is still open when the hubs are upgraded.
-                Call::NoteUnsearched if core.wire_format == crate::WireFormat::PREVIOUS => {
-                    core.finish(id, Outcome::Reply(Reply::Done));
-                }
-                call => core.send(ToHub::Call(id, call)),
+            if matches!(request, Some(ClientRequest::ConfirmHere(_))) {
+                core.finish_once_saved(id, Outcome::Reply(Reply::Done));
+            } else {
+                core.send(ToHub::Call(id, call));
             }
         }
     }

@@ -14,7 +14,6 @@ use crate::hub::CALL_PATIENTS_MAX;
 use crate::{
     Attestation, Call, CallId, Claim, Contribution, Digest, LogIndex, Millis, Pseudonym, Purge,
     Receipt, Reply, RosterSignature, Seal, SignedHead, ToHub, ToSite, TrainingPlans, Welcome,
-    WireFormat,
 };
 
 /// How long a purge waits for its retraining, so that one signature can cover both. A learner that
@@ -530,9 +529,7 @@ impl Session {
                 return;
             };
             self.reprieves.end_through(applied);
-            if let Some(report) = &contribution.report
-                && core.wire_format > WireFormat::PREVIOUS
-            {
+            if let Some(report) = &contribution.report {
                 core.send(ToHub::MemberReport(report.clone()));
             }
             let exchange = &mut core.exchange;

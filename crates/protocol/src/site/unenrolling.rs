@@ -6,7 +6,7 @@
 use super::core::{Core, Unenrolling};
 use super::interface::ClientRequest;
 use crate::hub::CALL_PATIENTS_MAX;
-use crate::{Call, CallId, Millis, Reply, ToHub, WireFormat};
+use crate::{Call, CallId, Millis, Reply, ToHub};
 
 /// How long a site waits after a refusal, as for want of quota or while some hub is of an earlier release.
 const RETRY_MS: Millis = 30_000;
@@ -22,8 +22,7 @@ impl Core {
             call,
             rests_until,
         } = &mut self.unenrolling;
-        let may_call =
-            call.is_none() && now >= *rests_until && self.wire_format > WireFormat::PREVIOUS;
+        let may_call = call.is_none() && now >= *rests_until;
         if unwritten.is_empty() || !may_call {
             return;
         }

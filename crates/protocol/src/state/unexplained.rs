@@ -6,17 +6,6 @@
 use super::{Erasure, State};
 use crate::{Event, LogIndex, Pseudonym, SiteId, Unexplained, Vocabulary};
 
-impl Event {
-    /// Whether it links or erases patients, whose numbers may be stored in a rewritten form.
-    pub(crate) fn needs_search(&self) -> bool {
-        match self {
-            Self::Link(_) => true,
-            Self::Erase { requests, .. } => requests.iter().any(|each| !each.pseudonym.is_stay()),
-            _ => false,
-        }
-    }
-}
-
 impl State {
     pub(super) fn note_unexplained(&mut self, log_index: LogIndex, event: &Event) {
         match *event {
@@ -63,13 +52,13 @@ impl State {
         sites
     }
 
-    /// The event that a link or an erasure without a search calls for, if it is news and the ledger can hold it.
+    /// The event that a link or an erasure without a search calls for, if it is news.
     pub(crate) fn event_for_unsearched(&self) -> Option<Event> {
         let is_news = !self.unexplained.has_unsearched_numbers;
-        Some(Event::Unsearched).filter(|event| is_news && self.may_hold(event))
+        is_news.then_some(Event::Unsearched)
     }
 
-    /// The event that the word of `site` calls for, if the ledger can hold it and says otherwise.
+    /// The event that the word of `site` calls for, if the ledger says otherwise.
     pub(crate) fn event_for_unexplained(&self, site: SiteId, word: Unexplained) -> Option<Event> {
         let known = if self.sites_with_unexplained_numbers.contains(&site) {
             Unexplained::RewrittenNumbers
@@ -83,6 +72,6 @@ impl State {
             Unexplained::RewrittenNumbers => Event::UnexplainedNumbers { site },
             _ => Event::Unexplained { site, stands },
         };
-        (word != known && self.may_hold(&event)).then_some(event)
+        (word != known).then_some(event)
     }
 }

@@ -28,19 +28,6 @@ fn the_draft_that_an_approval_leaves_has_a_new_id_which_outlives_the_ledger() {
     assert_eq!(lost.hub.state().links_of_draft(approved), []);
     assert_eq!(lost.status(id(1)).unwrap().drafts, [next]);
 
-    // A ledger that is back at the first vocabulary keeps the draft, though not its id.
-    let mut earlier = crate::script::hub(1, 1, 3, true);
-    earlier.set_vocabularies(&[]);
-    let mut script = Script::of(earlier, &[]);
-    (1..=3).for_each(|site| script.hello(site, 0, None));
-    for site in 1..=3 {
-        script.call(site, Call::Vouch { excused: vec![] });
-    }
-    script.pass(1_000, &[1, 2, 3]);
-    script.call(2, Call::RestoreCopies(lost.copies(2)));
-    assert_eq!(script.hub.state().vocabulary(), Vocabulary::FIRST);
-    assert_eq!(script.fates(), [[20], [21]]);
-
     let mut script = Script::founded(3);
     script.pass(1_000, &[1, 2, 3]);
     script.call(2, Call::RestoreCopies(lost.copies(2)));
@@ -99,13 +86,7 @@ fn a_recovery_gives_no_draft_the_id_of_one_that_was_approved() {
 
 #[test]
 fn a_draft_that_got_an_approved_ones_id_under_the_first_vocabulary_is_renamed() {
-    let mut earlier = crate::script::hub(1, 1, 3, true);
-    earlier.set_vocabularies(&[]);
-    let mut script = Script::of(earlier, &[]);
-    (1..=3).for_each(|site| script.hello(site, 0, None));
-    for site in 1..=3 {
-        script.call(site, Call::Vouch { excused: vec![] });
-    }
+    let mut script = Script::founded(3);
     script.call(1, Call::erase([id(1), id(2)]));
     let mut chart = assertion(20, 50, &[1, 21], Relation::Number);
     chart.others[1].relation = Relation::Former;
@@ -113,21 +94,31 @@ fn a_draft_that_got_an_approved_ones_id_under_the_first_vocabulary_is_renamed() 
     script.chart(30, 50, &[2]);
     let [approved, other] = [20, 30].map(|chart| script.draft_of(chart).position);
     script.approve_draft_of(20);
-    assert_eq!(script.draft_of(21).position, approved);
     script.pass(2_000, &[1, 2, 3]);
-    let since_ms = |script: &Script| {
-        let (state, id) = (script.hub.state(), script.draft_of(21).position);
-        state.dated(state.draft(id), id.time_ms())[0].since_ms
-    };
-    let began_ms = since_ms(&script);
+    let mut entries = script.entries.clone();
+    let is_drafted = |each: &PairRemark| matches!(each.remark, Remark::Drafted { .. });
+    let mut earlier = crate::script::hub(1, 1, 3, false);
+    for entry in &mut entries {
+        entry.events.retain(|event| match event {
+            Event::Remarks(remarks) => !remarks.iter().any(is_drafted),
+            _ => !matches!(event, Event::Vocabulary(_)),
+        });
+    }
+    earlier.observe(0, &entries, 0);
+    let since_ms =
+        |state: &State, id: Position| state.dated(state.draft(id), id.time_ms())[0].since_ms;
+    let began_ms = since_ms(earlier.state(), approved);
 
-    script.hub.set_vocabularies(&[Vocabulary::NEWEST]);
+    let mut script = Script::of(earlier, &[]);
+    script.now = 2_000;
+    (1..=3).for_each(|site| script.hello(site, 2, None));
     script.pass(1_000, &[1, 2, 3]);
     assert_eq!(script.hub.state().draft(approved), []);
     assert_eq!(script.fates()[1], [21, 30]);
     assert_eq!(script.draft_of(30).position, other);
     assert!(script.draft_of(21).position.time_ms() > began_ms);
-    assert_eq!(since_ms(&script), began_ms);
+    let renamed = script.draft_of(21).position;
+    assert_eq!(since_ms(script.hub.state(), renamed), began_ms);
 }
 
 #[test]

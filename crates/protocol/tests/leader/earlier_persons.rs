@@ -28,14 +28,15 @@ pub fn with_approvals_in_turn(mut past: Script) -> Script {
     let place = events.iter().position(is_person).unwrap();
     events.insert(place, Event::Person(vec![PATIENT, UNHELD]));
     let is_earlier = |event: &Event| {
-        event.vocabulary() == Vocabulary::FIRST && !matches!(event, Event::Vocabulary(_))
+        !matches!(
+            event,
+            Event::Vocabulary(_) | Event::Starts(_) | Event::Saved { .. }
+        )
     };
     for entry in &mut past.entries {
         entry.events.retain(is_earlier);
     }
-    let mut hub = hub(1, 1, 2, false);
-    hub.set_vocabularies(&[]);
-    let mut script = Script::of(hub, &past.entries);
+    let mut script = Script::of(hub(1, 1, 2, false), &past.entries);
     BOTH.into_iter()
         .for_each(|site| script.hello(site, 0, None));
     script

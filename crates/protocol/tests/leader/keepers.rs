@@ -779,18 +779,14 @@ fn a_site_that_gets_no_lease_for_want_of_keepers_says_so_and_still_sends_its_req
 }
 
 #[test]
-fn the_keepers_get_no_start_for_which_its_own_site_can_have_no_receipt() {
-    for (format, is_noted) in [(WireFormat::PREVIOUS, false), (WireFormat::NEWEST, true)] {
-        let mut script = Script::founded(3);
-        kill(&mut script, 3..=3);
-        let hub = &mut script.hub;
-        hub.connect_speaking(3, key(3).verifying_key(), format);
-        script.say(3, ToHub::Hello(hello_of(&script, 3)));
-        assert!(is_granted_a_lease(&mut script, 3, &[3]));
-        let mut receipts = script.readable(1).into_iter();
-        let has_start = receipts.any(|receipt| matches!(receipt.subject, Subject::Start(_)));
-        assert_eq!(has_start, is_noted);
-    }
+fn the_keepers_get_a_receipt_for_a_sites_start() {
+    let mut script = Script::founded(3);
+    kill(&mut script, 3..=3);
+    script.hub.connect(3, key(3).verifying_key());
+    script.say(3, ToHub::Hello(hello_of(&script, 3)));
+    assert!(is_granted_a_lease(&mut script, 3, &[3]));
+    let mut receipts = script.readable(1).into_iter();
+    assert!(receipts.any(|receipt| matches!(receipt.subject, Subject::Start(_))));
 }
 
 #[test]

@@ -102,10 +102,12 @@ fn the_second_vocabulary_takes_back_a_chart_that_no_draft_would_erase() {
         events.retain(|event| !matches!(event, Event::Vocabulary(_)));
     }
     let mut earlier = hub(1, 1, 3, false);
-    earlier.set_vocabularies(&[]);
-    let mut script = Script::of(earlier, &entries);
-    assert_eq!(set_aside(&script, 3), [id(30)]);
-    script.hub.set_vocabularies(&[Vocabulary::NEWEST]);
+    earlier.observe(0, &entries, 0);
+    assert_eq!(
+        Vec::from_iter(earlier.state().set_aside_at(SiteId(3))),
+        [id(30)]
+    );
+    let mut script = Script::of(earlier, &[]);
     (1..=3).for_each(|site| script.hello(site, 2, None));
     script.pass(1_000, &[1, 2, 3]);
     assert_eq!(set_aside(&script, 3), []);

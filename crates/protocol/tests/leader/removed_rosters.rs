@@ -183,19 +183,3 @@ fn the_roster_of_a_hospital_that_is_unsure_is_copied_only_after_its_write_off() 
         assert_eq!(awaited_for(&mut script, UNHELD), awaited);
     }
 }
-
-#[test]
-fn a_roster_returns_only_once_every_hub_can_read_that() {
-    let (lost, mut hub) = (with_removal(), hub(1, 1, SITES, true));
-    hub.set_vocabularies(&[]);
-    let mut script = halted(hub, &lost);
-    let is_unknown = |script: &Script| {
-        let unknown = script.hub.state().erasures().unknown_rosters();
-        unknown.contains(&REMOVED)
-    };
-    script.call(2, Call::RestoreCopies(lost.copies(2)));
-    assert!(is_unknown(&script));
-    script.hub.set_vocabularies(&[Vocabulary::NEWEST]);
-    script.pass(500, &[]);
-    assert!(!is_unknown(&script));
-}

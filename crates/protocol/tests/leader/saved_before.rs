@@ -90,16 +90,3 @@ fn a_certificate_outlasts_a_leader_that_dies_just_after_the_completion() {
     past.entries.truncate(last_note);
     require_the_certificate_from_a_successor(&past);
 }
-
-#[test]
-#[should_panic(expected = "BUG")]
-fn a_certificate_outlasts_its_leader_before_all_hubs_have_been_up_together() {
-    let mut leader = hub(1, 1, 3, true);
-    leader.set_vocabularies(&[]);
-    let mut past = Script::of(leader, &[]);
-    (1..=3).for_each(|site| past.hello(site, 0, None));
-    for site in 1..=3 {
-        past.call(site, Call::Vouch { excused: vec![] });
-    }
-    require_the_certificate_from_a_successor(&with_a_saved_erasure(past));
-}

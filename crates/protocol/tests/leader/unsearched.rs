@@ -3,7 +3,7 @@
 use tamsin_protocol::*;
 
 use crate::completions::{BOTH, completed, finish, recovered};
-use crate::links::{UNHELD, add};
+use crate::links::UNHELD;
 use crate::script::*;
 
 fn admit_numbers(script: &mut Script) {
@@ -12,31 +12,6 @@ fn admit_numbers(script: &mut Script) {
 
 fn unsure(script: &Script) -> Vec<SiteId> {
     script.hub.state().status(PATIENT).unwrap().unsure
-}
-
-#[test]
-fn a_link_or_a_request_at_an_earlier_site_names_the_hospital_even_while_it_is_down() {
-    for format in [WireFormat::PREVIOUS, WireFormat::NEWEST] {
-        for only_links in [false, true] {
-            let mut script = Script::new();
-            admit_numbers(&mut script);
-            let hub = &mut script.hub;
-            BOTH.into_iter()
-                .for_each(|site| hub.disconnect(site.into()));
-            hub.connect_speaking(HOLDER.into(), key(HOLDER).verifying_key(), format);
-            script.say(HOLDER, ToHub::Hello(script.memory(HOLDER)));
-            if only_links {
-                script.call(HOLDER, add(&[&[PATIENT, UNHELD]]));
-                script.hello(HOLDER, 0, None);
-            }
-            script.call(HOLDER, Call::erase([PATIENT]));
-            // The completion needs this keeper, which says nothing of its patients this time.
-            script.hello(BYSTANDER, 0, None);
-            finish(&mut script, &[HOLDER]);
-            let named = (format == WireFormat::PREVIOUS).then_some(SiteId(BYSTANDER));
-            assert_eq!(unsure(&script), Vec::from_iter(named));
-        }
-    }
 }
 
 #[test]

@@ -2,24 +2,28 @@
 
 use tamsin_protocol::*;
 
-use crate::reach::leader_of;
 use crate::script::*;
 
 const OLD: Vocabulary = Vocabulary::NEWEST;
 const NEW: Vocabulary = Vocabulary(OLD.0 + 1);
 
 #[test]
-fn a_new_vocabulary_waits_until_every_hub_is_up_and_reads_it() {
-    let mut script = leader_of(2);
-    let mut vocabulary_after = |reports: &[Vocabulary]| {
-        script.hub.set_vocabularies(reports);
-        script.pass(500, &[1, 2]);
-        script.hub.state().vocabulary()
-    };
-    assert_eq!(vocabulary_after(&[NEW, OLD, NEW]), OLD, "a hub is old");
-    assert_eq!(vocabulary_after(&[NEW, NEW]), OLD, "a hub is down");
-    assert_eq!(vocabulary_after(&[NEW, NEW, NEW]), NEW);
-    assert_eq!(vocabulary_after(&[NEW, OLD, NEW]), NEW, "it went back");
+fn a_hub_names_each_later_vocabulary_as_it_takes_the_lead() {
+    let mut entries = Script::founded(2).entries;
+    for entry in &mut entries {
+        (entry.events).retain(|event| !matches!(event, Event::Vocabulary(_)));
+    }
+    let script = Script::of(hub(1, 1, 2, false), &entries);
+    let is_claim = |entry: &&Entry| matches!(entry.events.last(), Some(Event::Lead { .. }));
+    let claim = script.entries.iter().rfind(is_claim).unwrap();
+    let named = claim.events.iter().filter_map(|event| match event {
+        Event::Vocabulary(vocabulary) => Some(*vocabulary),
+        _ => None,
+    });
+    assert_eq!(
+        Vec::from_iter(named),
+        [Vocabulary::SECOND, Vocabulary::THIRD]
+    );
 }
 
 #[test]
@@ -31,33 +35,4 @@ fn a_hub_that_goes_back_to_an_older_release_is_told_to_upgrade() {
     assert!(read(OLD).is_ok());
     let message = read(NEW).unwrap_err().to_string();
     assert!(message.ends_with("upgrade this hub"), "{message}");
-}
-
-/// A hub that is down may come back with the earlier release, whatever the lost ledger had named.
-#[test]
-fn a_recovered_ledger_takes_back_nothing_of_a_vocabulary_that_it_has_yet_to_name() {
-    let position = Position::default();
-    let remark = PairRemark {
-        ends: [PATIENT, Pseudonym([9; 16])],
-        remark: Remark::Drafted {
-            position,
-            draft: position,
-        },
-    };
-    let receipt = RECEIPT_KEY.issue(Subject::Remark(remark), None);
-    let past = Script::founded(2);
-    for (reports, named) in [(&[][..], Vocabulary::FIRST), (&[OLD], OLD)] {
-        let mut hub = hub(1, 1, 2, true);
-        hub.set_vocabularies(reports);
-        let mut script = Script::of(hub, &[]);
-        (1..=2).for_each(|site| script.show(past.memory(site)));
-        script.show(past.memory(1));
-        assert!(script.hub.state().is_halted());
-        assert_eq!(
-            script.call(1, Call::RestoreRequests(vec![receipt])),
-            Some(Reply::Done)
-        );
-        let events = script.entries.iter().flat_map(|entry| &entry.events);
-        assert_eq!(events.map(Event::vocabulary).max(), Some(named));
-    }
 }

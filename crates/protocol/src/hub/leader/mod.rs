@@ -36,7 +36,7 @@ use super::settings::{GRACE_MS, Settings};
 use super::slots::Slots;
 use crate::{
     Application, CallId, CopyName, Event, LogIndex, Millis, Query, ReceiptKey, Reply,
-    SignedConfiguration, SignedHead, Signer, SiteId, State, Subject, ToSite, WireFormat,
+    SignedConfiguration, SignedHead, Signer, SiteId, State, Subject, ToSite,
 };
 
 /// A write that has just succeeded.
@@ -346,7 +346,6 @@ impl LeaderState {
             let news = Some((keepers.clone(), hubs_voting));
             if let Some(session) = self.sessions.get_mut(&site)
                 && session.is_welcomed()
-                && session.wire_format > WireFormat::PREVIOUS
                 && !keepers.is_empty()
                 && session.told_awaited_keepers != news
             {

@@ -12,7 +12,7 @@ use crate::sealing::Sampling;
 use crate::state::STEP_ERASURES;
 use crate::{
     Call, Denial, Event, Incarnation, Millis, PatientLink, Pseudonym, Query, Reply, SealedCopies,
-    SiteId, State, Wanted, WireFormat,
+    SiteId, State, Wanted,
 };
 
 /// A leader writes at least this often, which is how other hubs know that it lives.
@@ -41,7 +41,6 @@ impl LeaderState {
         state: &State,
         now: Millis,
         wall_ms: u64,
-        vocabulary: Option<Event>,
     ) -> Option<Vec<Event>> {
         assert!(
             self.deferred.is_empty(),
@@ -77,10 +76,6 @@ impl LeaderState {
         let (mut has_queue, mut is_brief) = (false, false);
         // Nobody is heard before all have shown what they know: one of them may have been removed.
         if !state.is_surveying() {
-            // It changes rules, so it shares no entry with calls that were judged by the former ones.
-            if let Some(vocabulary) = vocabulary {
-                return Some(vec![vocabulary]);
-            }
             if let Some(remark) = state.remark_on_unsourced_links() {
                 return Some(vec![Event::Remarks(vec![remark])]);
             }
@@ -110,10 +105,8 @@ impl LeaderState {
             let copying = state
                 .roster_to_copy()
                 .map(|site| Event::CopyRoster { site });
-            entry
-                .events
-                .extend(copying.filter(|event| state.may_hold(event)));
-            entry.events.extend(self.quotas.take_notes(state, now));
+            entry.events.extend(copying);
+            entry.events.extend(self.quotas.take_notes(now));
             if state.erasures().has_unjudged() || state.has_postponed_drafts() {
                 entry.events.push(Event::Judge(STEP_ERASURES));
             }
@@ -313,26 +306,7 @@ impl LeaderState {
                     self.left_out.hear_call(session.incarnation.site, &call);
                 }
                 bytes += call_bytes + answering_bytes(entry, session.incarnation.site, &call);
-                let events_before = entry.events.len();
-                let reply = match entry.call(&mut self.quotas, session.incarnation.site, id, call) {
-                    // A site of the previous release answers 503, until it is upgraded.
-                    DeferredReply::Reply(id, Reply::Unclaimed(numbers))
-                        if session.wire_format == WireFormat::PREVIOUS =>
-                    {
-                        DeferredReply::Reply(id, Reply::HeldBack(numbers))
-                    }
-                    reply => reply,
-                };
-                // A site of the previous release looks for no rewritten number. What it gives back in
-                // a halt is judged when that ends.
-                if session.wire_format == WireFormat::PREVIOUS
-                    && !entry.state.is_halted()
-                    && entry.events[events_before..]
-                        .iter()
-                        .any(Event::needs_search)
-                {
-                    entry.note_unsearched();
-                }
+                let reply = entry.call(&mut self.quotas, session.incarnation.site, id, call);
                 self.taken_back.extend(entry.taken_back.drain(..));
                 for subject in entry.roster_copies.drain(..) {
                     self.returning_rosters.take_in(entry.state, subject);
@@ -405,10 +379,9 @@ impl LeaderState {
                     ))
             {
                 expired.remove(&session.incarnation);
-                // A site of the previous release gets no receipt, and would later take that for a loss.
-                if !has_joined && session.wire_format > WireFormat::PREVIOUS {
+                if !has_joined {
                     let start = Event::Starts(vec![state.next_start(site)]);
-                    entry.events.extend(state.may_hold(&start).then_some(start));
+                    entry.events.push(start);
                 }
                 self.deferred.push((
                     session.link,

@@ -7,7 +7,7 @@ use crate::hub::output::{LinkId, Output};
 use crate::hub::quota::Purpose;
 use crate::hub::recovery::RollbackEvidence;
 use crate::hub::relay::Offer;
-use crate::hub::session::{Peer, Session};
+use crate::hub::session::Session;
 use crate::sealing::KeyringTree;
 use crate::{Millis, Reply, SiteId, State, ToHub, ToSite, encoded_bytes};
 
@@ -18,10 +18,10 @@ impl LeaderState {
         outputs: &mut Vec<Output>,
         now: Millis,
         link: LinkId,
-        peer: &Peer,
+        key: &ed25519_dalek::VerifyingKey,
         message: ToHub,
     ) {
-        let (key, preamble) = (&peer.key, self.preambles.get(&link));
+        let preamble = self.preambles.get(&link);
         let site = match (&message, self.site_at(link)) {
             (ToHub::Hello(hello), None) => hello.incarnation.site,
             (ToHub::Apply(application), None) => {
@@ -85,7 +85,7 @@ impl LeaderState {
             self.evidence.note_trail(site, preamble.has_links_to_show);
             let continuity = &mut self.keeping.continuity;
             continuity.begin_session(now, &hello, preamble.renewing_at.is_some());
-            let session = Session::new(link, peer.wire_format, &preamble, hello);
+            let session = Session::new(link, &preamble, hello);
             self.sessions.insert(site, session);
             return;
         }

@@ -2,7 +2,7 @@
 
 use super::LeaderState;
 use crate::hub::output::Output;
-use crate::{Event, SiteId, State, Subject, WireFormat};
+use crate::{Event, SiteId, State, Subject};
 
 impl LeaderState {
     pub(super) fn announce_starts(
@@ -51,8 +51,7 @@ impl LeaderState {
         site: SiteId,
         started: &[SiteId],
     ) {
-        let session = self.sessions.get(&site);
-        if session.is_some_and(|session| session.wire_format > WireFormat::PREVIOUS) {
+        if self.sessions.contains_key(&site) {
             let is_keeper = state.keepers().contains(&site);
             let due = started.iter().filter(|&&other| is_keeper || other == site);
             let starts = due.filter_map(|&other| state.start_of(other));

@@ -3,7 +3,7 @@
 use super::LeaderState;
 use crate::hub::output::Output;
 use crate::hub::settings::GRACE_MS;
-use crate::{Millis, SiteId, State, ToSite, WireFormat};
+use crate::{Millis, SiteId, State, ToSite};
 
 impl LeaderState {
     /// A version has just been published.
@@ -58,7 +58,7 @@ impl LeaderState {
         if !copies.is_empty() {
             self.tell(state, outputs, site, ToSite::Keys(copies));
         }
-        if !update.reports.is_empty() && self.sessions[&site].wire_format > WireFormat::PREVIOUS {
+        if !update.reports.is_empty() {
             let reports = ToSite::MemberReports(update.reports.clone());
             self.tell(state, outputs, site, reports);
         }

@@ -3,7 +3,7 @@
 use super::LeaderState;
 use crate::hub::output::{LinkId, Output};
 use crate::hub::roster_transfer::Step;
-use crate::{Hello, Millis, State, ToSite, Welcome, WireFormat};
+use crate::{Hello, Millis, State, ToSite, Welcome};
 
 impl LeaderState {
     pub(super) fn welcome(
@@ -29,12 +29,7 @@ impl LeaderState {
             return self.close(outputs, link);
         }
         if self.consent.is_awaited_by(state, site) {
-            let format = self.sessions.get(&site).map(|session| session.wire_format);
-            let message = match format > Some(WireFormat::PREVIOUS) {
-                true => ToSite::AwaitingConsent,
-                false => ToSite::Diverged,
-            };
-            outputs.push(Output::Send(link, message));
+            outputs.push(Output::Send(link, ToSite::AwaitingConsent));
             return self.close(outputs, link);
         }
         let (Some(head), Some(configuration)) = (self.head, self.configuration.clone()) else {
@@ -57,7 +52,6 @@ impl LeaderState {
             }
             Step::Part(listings) => {
                 (session.hello, session.roster.is_part_under_way) = (Some(hello.clone()), true);
-                session.roster.has_sent_part = true;
                 return outputs.push(Output::Send(link, ToSite::RosterPart(listings)));
             }
         };
@@ -66,10 +60,6 @@ impl LeaderState {
         let known = known.filter(|_| !diverged).map_or(0, |known| known.size);
         let shown = hello.configuration.as_ref();
         let is_news = shown.is_none_or(|shown| shown.configuration != configuration.configuration);
-        // After a broken link, a site of the previous release passes over the parts, unless its welcome
-        // has the configuration.
-        let is_news = is_news
-            || (session.roster.has_sent_part && session.wire_format == WireFormat::PREVIOUS);
         let ended_through = self.slots.reprieves.ended_through(site, now);
         let reprieves = state.reprieves_at(site);
         let reprieves = reprieves.filter(|reprieve| reprieve.log_index > ended_through);
@@ -90,9 +80,7 @@ impl LeaderState {
                 .map(|it| (it, state.tree().consistency(it.head.size, head.head.size))),
         };
         outputs.push(Output::Send(link, ToSite::Welcome(Box::new(welcome))));
-        if session.wire_format > WireFormat::PREVIOUS
-            && let Some(through) = self.slots.reprieves.inherited_through(state, site)
-        {
+        if let Some(through) = self.slots.reprieves.inherited_through(state, site) {
             outputs.push(Output::Send(link, ToSite::ReprievesInherited { through }));
         }
         if state.has_unknown_loss(site) {

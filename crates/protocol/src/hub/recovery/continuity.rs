@@ -218,7 +218,7 @@ impl Continuity {
         }
         let must_hold = self.held_at.is_some();
         let event = Event::HoldLastSteps(must_hold);
-        (must_hold != state.holds_last_steps() && state.may_hold(&event)).then_some(event)
+        (must_hold != state.holds_last_steps()).then_some(event)
     }
 
     pub(super) fn end_session(&mut self, site: SiteId) {

@@ -103,7 +103,7 @@ impl RollbackEvidence {
         let events = trails
             .into_iter()
             .map(|(site, stands)| Event::LinksToShow { site, stands });
-        events.filter(|event| state.may_hold(event)).collect()
+        events.collect()
     }
 
     /// Whether a hello has shown something that may stop leases, and is in no entry yet.

@@ -277,7 +277,7 @@ impl Keeping {
         });
         let event = Event::Saved { size, reach };
         let is_due = self.has_inherited && is_news && state.has_three_hospitals();
-        (is_due && state.may_hold(&event)).then_some(event)
+        is_due.then_some(event)
     }
 
     /// The first entry whose completions a quorum may lack. Nothing until a quorum or the ledger has said

@@ -39,9 +39,7 @@ impl ReturningRosters {
 
     /// The events that bring back a roster which has become whole, if one has. They need an entry of their own.
     pub(in crate::hub) fn take_events(&mut self, state: &State) -> Vec<Event> {
-        // A recovered ledger is back at an earlier vocabulary while a hub is down.
-        let is_due = |site| !state.belongs(site) && state.may_hold(&Event::RosterReturned { site });
-        for (&site, parts) in self.0.iter_mut().filter(|(site, _)| is_due(**site)) {
+        for (&site, parts) in self.0.iter_mut().filter(|(site, _)| !state.belongs(**site)) {
             while let Some(commitment) = parts.commitments.pop() {
                 let events = parts.take_if_whole(state, site, commitment);
                 if !events.is_empty() {

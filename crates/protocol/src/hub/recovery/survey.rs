@@ -165,7 +165,7 @@ impl Survey {
             state.knows_roster(site) && (!state.is_absent(site) || state.is_spoken_for(site))
         });
         let is_shown = !sites.is_empty() && self.groups().into_iter().all(is_witnessed);
-        Some(Event::SpokenFor(sites)).filter(|event| is_shown && state.may_hold(event))
+        is_shown.then_some(Event::SpokenFor(sites))
     }
 
     /// The hubs' word is taken only if the missing are one, or fewer than half. Then an erasure that

@@ -8,9 +8,7 @@ use tamsin_transparency::{Hash, Head, verify_consistency};
 use crate::site::core::Core;
 use crate::site::interface::{Trouble, Verdict};
 use crate::site::memory::Note;
-use crate::{
-    Endorsement, Pseudonym, Receipt, RosterStatus, SignedHead, Start, Subject, Welcome, WireFormat,
-};
+use crate::{Endorsement, Pseudonym, Receipt, RosterStatus, SignedHead, Start, Subject, Welcome};
 
 /// The ledger as one session shows it.
 pub(in crate::site) struct History {
@@ -159,10 +157,7 @@ impl History {
     /// only with a history that it accepts.
     pub(in crate::site) fn endorsement(&self, core: &Core) -> Option<Endorsement> {
         let (head, settings) = (self.head.head, &core.settings);
-        // Earlier releases' hubs take none from a removed hospital.
-        let may_endorse = !core.is_removed()
-            || (core.wire_format > WireFormat::PREVIOUS
-                && (self.consistent || self.is_consented_to(core)));
+        let may_endorse = !core.is_removed() || self.consistent || self.is_consented_to(core);
         (head.epoch > 0 && may_endorse)
             .then(|| Endorsement::sign(head, &settings.origin, &settings.signer))
     }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 
 use crate::site::core::Core;
 use crate::site::interface::{Output, Recalled};
-use crate::{Call, CallId, Receipt, Subject, ToHub, Turn, WireFormat};
+use crate::{Call, CallId, Receipt, ToHub, Turn};
 
 /// A site gives back this many receipts in one call at most.
 const RESTORED_MAX: usize = 8_192;
@@ -45,9 +45,6 @@ impl Restoring {
     pub(in crate::site) fn recalled(&mut self, core: &mut Core, recalled: Recalled) {
         match recalled {
             Recalled::Receipts(mut receipts) => {
-                if core.wire_format == WireFormat::PREVIOUS {
-                    receipts.retain(|receipt| !matches!(receipt.subject, Subject::Start(_)));
-                }
                 receipts.sort_by_key(Receipt::turn);
                 self.receipts = receipts.into();
             }
