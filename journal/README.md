@@ -178,7 +178,7 @@ One page for each: how it showed, its cause, the fix and its test, and what the 
 - [A repeat during a halt hides a lost request](repeat_during_a_halt_hides_a_lost_request.md)
 - [An erased patient's date of birth can be guessed](erased_patients_date_of_birth_can_be_guessed.md)
 - [An earlier release's restoration falls to a fast clock](earlier_releases_restoration_falls_to_a_fast_clock.md)
-These are the README's [known issues](../README.md#known-issues). Most are fixed in part, and their pages say what remains.
+These are the [known issues](../docs/known-issues.md). Most are fixed in part, and their pages say what remains.
 
 - [A restored erasure looks like a request that nobody made](restored_erasure_is_a_request_that_nobody_made.md)
 - [An erased patient was served before a restored trail was read](erased_patient_is_served_before_a_restored_trail_is_read.md)

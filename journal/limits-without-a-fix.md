@@ -165,3 +165,10 @@ The site then [keeps the value that the present ledger confirms](which-hour-is-n
 
 A `deleted` file has only the Observation's id. A site could keep all such ids in a list of its own, but would not know whose each is, so no erasure could take a patient's out.
 The command therefore exits with 4, and nothing is confirmed of the deletion.
+
+## A standby has not heard of its hospital's removal
+
+A site starts where it reaches no hub. In one past the network is down, and promise 80 has it answer from its standby. In the other its hospital was removed meanwhile, and promise 54 has it refuse.
+No message has reached it in either, so its disk and its clocks are the same. A standby that expires would only move the error, to the outages that outlast it. The standby learned from public records alone, so no patient of the federation is in it.
+
+So stop a removed hospital's site.

@@ -12,7 +12,7 @@ from federation import TAMSIN, Federation
 SERVER = "https://ehr.example/fhir"
 Resource = dict[str, Any]
 OPEN_BUG = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="an open bug; see the README's known issues"
+    strict=True, raises=pytest.fail.Exception, reason="an open bug; see docs/known-issues.md"
 )
 
 
