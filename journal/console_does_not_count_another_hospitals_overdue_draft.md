@@ -8,4 +8,7 @@
 
 **What was weighed.** Counting drafts in the backlog changes a message between the hub and the sites, which nodes of d5d8d780 must still read. Asking for the export at each refresh would read every request once a second. Neither was built. The console of the hospital that must decide the draft does count it.
 
-**The test.** `tests/known_bugs/reports/console_does_not_count_another_hospitals_overdue_draft.py`, an expected failure.
+**The fix,** once a release spoke only one wire format. The hub counts the overdue drafts of all hospitals with its other figures of the network, and the console and `tamsin status` show that count.
+Every open console asks once a second on the leader's thread, so the hub dates only the oldest 2,000 links. The console shows the larger of that count and its own site's, which has no such bound.
+
+**The test.** `tests/known_bugs/fixed/console_does_not_count_another_hospitals_overdue_draft.py`.

@@ -18,7 +18,7 @@ No record survives and none is lost, but the outcome is wrong.
 
 **What it costs.** Each refused load now uses the quota for loads twice, and again with each retry. A site that has restarted, or whose disk refused the write, cannot tell and stays a holder.
 
-**What is left.** An erasure that comes while the load still waits finds the patient on the roster, and says `erased` ([script](../tests/known_bugs/reports/erasure_overtakes_a_first_load_and_says_erased.py)). That needs the attestation.
+**What was left.** An erasure that came while the load still waited said `erased`. That is [fixed by the attestation](a-holder-that-stored-nothing.md).
 
 **The tests.** `refused_loads` in `crates/protocol/tests/leader`, and the simulator's `UnenrolledWritten`. They were not run without the fix, but the bug's script passed only after it.
 [A script](../tests/known_bugs/fixed/refused_load_makes_hospital_a_holder.py) checks the fix on real processes.

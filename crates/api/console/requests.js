@@ -94,8 +94,10 @@ async function showAddenda(place, network) {
     rows(erasures, network)));
 }
 
-function backlogTiles({ backlog, as_of }, { drafts, drafts_overdue }) {
+function backlogTiles({ backlog, as_of }, status) {
   const { overdue, addenda_overdue, blocked, open, complete, oldest_accepted_at } = backlog;
+  // The hub counts every hospital's drafts, but only the oldest. The site counts all of its own.
+  const [drafts, drafts_overdue] = [status.drafts, Math.max(backlog.drafts_overdue, status.drafts_overdue)];
   const oldest = open && duration(Math.max(0, Date.parse(as_of) - Date.parse(oldest_accepted_at)));
   const waiting = [open && `the oldest for ${oldest}`, drafts && `besides ${plural(drafts, "draft")} to decide`].filter(Boolean);
   const late = overdue + drafts_overdue + addenda_overdue;

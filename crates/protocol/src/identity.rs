@@ -418,6 +418,10 @@ pub struct Preview {
     pub holders: u32,
     /// Whether its erasure has been accepted already.
     pub erased: bool,
+    /// Whether a hospital holds or has held the person, or a chart that has this identifier as a number.
+    pub was_held: bool,
+    /// The person's other identifiers that are erased already.
+    pub erased_others: Vec<Pseudonym>,
     /// The first 256 drafts in which an identifier of the person waits.
     pub drafts: Vec<Position>,
 }

@@ -179,6 +179,12 @@ pub enum Work {
 }
 
 impl Work {
+    /// The word of a site that had enrolled the patient for a load, and never let any load write.
+    /// It has the form of a digest that no list has, so it is signed and proven like any other work.
+    pub fn nothing_stored() -> Self {
+        Self::Abridged(Digest::of("tamsin nothing stored 1", &[]))
+    }
+
     /// The same for a list and its abridgement.
     pub fn digest(&self) -> Digest {
         match self {

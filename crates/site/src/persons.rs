@@ -111,7 +111,7 @@ impl Site {
     pub async fn waiting_links(&self, draft: Option<Position>) -> Result<Vec<WaitingLink>, Error> {
         let (mut all, mut query) = (Vec::new(), Query::Drafts(draft));
         loop {
-            let mut page = match self.ask(query.clone()).await {
+            let page = match self.ask(query.clone()).await {
                 Ok(Answer::Drafts(page)) => page,
                 other => return Err(other?.into()),
             };

@@ -212,7 +212,8 @@ pub async fn holders(
     Named(id): Named<Pseudonym>,
 ) -> Result<impl IntoResponse> {
     let write = |certificate: &Signed<Certificate>, _: &Explanation| {
-        let holders = certificate.content.evidence.holders.iter().map(|holder| {
+        let holders = certificate.content.evidence.holders.iter();
+        let holders = holders.filter(|it| !it.has_stored_nothing()).map(|holder| {
             json!({
                 "site": holder.site.to_string(),
                 "retirements": holder.all_retirements(),

@@ -326,6 +326,7 @@ pub async fn network(State(app): State<App>) -> Result<Json<Network>> {
             overdue: backlog.overdue,
             addenda_open: backlog.addenda_open.into(),
             addenda_overdue: backlog.addenda_overdue.into(),
+            drafts_overdue: network.drafts_overdue,
             blocked: network.blocked,
             complete: backlog.complete,
             oldest_accepted_at: backlog.oldest_accepted_ms.map(Timestamp),

@@ -181,6 +181,10 @@ pub struct Backlog {
     /// Those of them that are past their own 72 hours.
     #[serde(default)]
     pub addenda_overdue: u64,
+    /// The drafts of links that are past their 72 hours, whichever hospitals must decide them. Only
+    /// the oldest 2,000 links are counted.
+    #[serde(default)]
+    pub drafts_overdue: u64,
 }
 
 /// Whether a site takes part.

@@ -192,7 +192,7 @@ impl Evidence {
                 Invalid::Unattested(addendum.site),
             )?;
         }
-        let mut holders = self.holders.iter();
+        let mut holders = self.holders.iter().filter(|it| !it.has_stored_nothing());
         require(
             supplement.outcome == Finding::Erased
                 || holders.all(|holder| self.has_addendum(holder.site, holder.identifier)),

@@ -309,6 +309,12 @@ impl Summary {
 
 impl Holder {
     pub(super) fn explain(&self, is_linked: bool) -> String {
+        if self.has_stored_nothing() {
+            return format!(
+                "{} had put {} on its roster for a load, and has signed that it never stored a record of it.",
+                self.site, self.identifier
+            );
+        }
         let records = match is_linked {
             true => format!("the records under {}", self.identifier),
             false if self.identifier.is_stay() => "the stay's records".into(),

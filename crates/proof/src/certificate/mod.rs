@@ -379,9 +379,14 @@ impl Holder {
         all
     }
 
+    /// Whether it has signed that it had only enrolled the patient, and never stored a record.
+    pub fn has_stored_nothing(&self) -> bool {
+        self.unlisted == Some(tamsin_protocol::Work::nothing_stored().digest())
+    }
+
     /// Whether the ledger had no room for its list of checkpoints.
     pub fn is_unlisted(&self) -> bool {
-        self.unlisted.is_some()
+        self.unlisted.is_some() && !self.has_stored_nothing()
     }
 }
 
@@ -443,6 +448,7 @@ impl Evidence {
             .holders
             .iter()
             .chain(returned.iter().copied())
+            .filter(|holder| !holder.has_stored_nothing())
             .map(|holder| holder.site)
             .collect();
         let is_recovered = |request: &ErasureRequest| {
@@ -451,7 +457,7 @@ impl Evidence {
         let left = &self.remainder.left;
         let (outcome, unsure) = match &self.supplement {
             Some(supplement) => (supplement.outcome, supplement.unsure.clone()),
-            None => (plain_outcome(!holders.is_empty(), left), Vec::new()),
+            None => (plain_outcome(!self.holders.is_empty(), left), Vec::new()),
         };
         Summary {
             id: self.id,

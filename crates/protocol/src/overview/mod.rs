@@ -26,6 +26,9 @@ pub const PAGE_MAX: u32 = 1000;
 /// that.
 const SEARCHED_MAX: usize = 100_000;
 
+/// Overdue drafts are looked for among this many of the oldest links that wait.
+const DRAFT_LINKS_MAX: usize = 2_000;
+
 /// Waits are drawn from this many of the latest completions.
 const RECENT_MAX: usize = 20_000;
 const PERIODS: u64 = 60;
@@ -112,6 +115,8 @@ pub struct Network {
     pub backlog: Backlog,
     /// How many wait for a site that is away or removed.
     pub blocked: u64,
+    /// How many drafts of links are past their deadlines, whichever sites must decide them.
+    pub drafts_overdue: u64,
     /// The length of a lease that is granted now.
     pub granted_lease_ms: Millis,
     /// How long a fence may have to wait for a site that is cut off.
@@ -160,6 +165,7 @@ pub struct Received {
 pub struct Counts {
     owed: BTreeMap<SiteId, u64>,
     blocked: u64,
+    drafts_overdue: u64,
     waits: Vec<Period>,
 }
 
@@ -269,12 +275,13 @@ impl<'a> Overview<'a> {
             granted_lease_ms: self.state.granted_lease_ms(),
             backlog: self.backlog(),
             blocked: counts.blocked,
+            drafts_overdue: counts.drafts_overdue,
             sites: self.standings(counts),
             waits: counts.waits.clone(),
         }
     }
 
-    /// This goes through every open erasure, and the recent ones.
+    /// This goes through every open erasure, the recent ones, and the oldest drafts.
     pub fn counts(&self) -> Counts {
         let owed = |(site, _)| (site, self.state.erasures().owed_indexes(site).len() as u64);
         let mut owed: BTreeMap<SiteId, u64> = self.state.members().map(owed).collect();
@@ -282,8 +289,14 @@ impl<'a> Overview<'a> {
             // An open erasure waits for its late holders, and is counted already.
             *owed.entry(site).or_default() += u64::from(self.state.erasures().is_complete(erasure));
         }
+        let is_overdue = |since_ms: &u64| self.wall_ms.saturating_sub(*since_ms) >= DEADLINE_MS;
+        let draft_dates = self
+            .state
+            .draft_dates(DRAFT_LINKS_MAX, self.wall_ms)
+            .into_iter();
         Counts {
             owed,
+            drafts_overdue: draft_dates.filter(is_overdue).count() as u64,
             blocked: self.blocked().len() as u64,
             waits: self.waits(),
         }

@@ -90,6 +90,8 @@ pub(super) struct Pending {
 pub(super) struct Unenrolling {
     /// The patients whom this process has asked to enrol, and whose loads have not got further.
     pub(super) unwritten: BTreeSet<Pseudonym>,
+    /// Those who were among them when they were erased, and so cannot leave the roster.
+    pub(super) overtaken: BTreeSet<Pseudonym>,
     /// The call that this session has in flight, when it was sent, and its patients.
     pub(super) call: Option<(CallId, Millis, Vec<Pseudonym>)>,
     pub(super) rests_until: Millis,

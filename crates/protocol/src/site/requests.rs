@@ -98,7 +98,10 @@ impl Session {
             (named.into_iter()).partition(|&pseudonym| core.holdings.is_unknown(pseudonym));
         let call = (!pseudonyms.is_empty()).then(|| {
             let commitment = core.commit_to(core.holdings.root_with(&pseudonyms));
-            core.unenrolling.unwritten.extend(&pseudonyms);
+            let is_new = |id: &&Pseudonym| !core.memory.roster.contains(id);
+            core.unenrolling
+                .unwritten
+                .extend(pseudonyms.iter().filter(is_new));
             let pseudonyms = pseudonyms.clone();
             self.call(
                 core,
@@ -197,6 +200,10 @@ impl Enrolment {
             if let ClientRequest::Enrol(pseudonyms) = &pending.request {
                 enrolled.extend(core.holdings.enrolled(pseudonyms));
             }
+        }
+        for (pseudonym, _) in &enrolled {
+            core.unenrolling.unwritten.remove(pseudonym);
+            core.unenrolling.overtaken.remove(pseudonym);
         }
         let notes = core.enrol(enrolled.into_iter().map(|(pseudonym, _)| pseudonym));
         if !notes.is_empty() {

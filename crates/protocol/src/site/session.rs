@@ -569,8 +569,9 @@ impl Session {
         for Purge { pseudonyms, .. } in &mut purges {
             pseudonyms.retain(|&pseudonym| core.holdings.attest(claim, pseudonym));
         }
+        let never_stored = core.take_never_stored(&mut purges);
         purges.retain(|purge| !purge.pseudonyms.is_empty());
-        for batch in Attestation::batches(purges) {
+        for batch in Attestation::batches(purges).into_iter().chain(never_stored) {
             let settings = &core.settings;
             let attestation = Attestation::sign(
                 claim,

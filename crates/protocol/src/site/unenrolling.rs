@@ -2,11 +2,12 @@
 //!
 //! An erasure says that every hospital whose roster has the patient held them. A site takes back only what
 //! its own process has enrolled and never let a load write. After a restart it cannot tell, and stays a holder.
+//! If the erasure comes first, the patient stays on the roster, and the site attests that it stored nothing.
 
 use super::core::{Core, Unenrolling};
 use super::interface::ClientRequest;
 use crate::hub::CALL_PATIENTS_MAX;
-use crate::{Call, CallId, Millis, Reply, ToHub};
+use crate::{Attested, Call, CallId, Millis, Pseudonym, Purge, Reply, ToHub, Work};
 
 /// How long a site waits after a refusal, as for want of quota or while some hub is of an earlier release.
 const RETRY_MS: Millis = 30_000;
@@ -19,6 +20,7 @@ impl Core {
     pub(super) fn send_unenrolment(&mut self, now: Millis) {
         let Unenrolling {
             unwritten,
+            overtaken,
             call,
             rests_until,
         } = &mut self.unenrolling;
@@ -26,6 +28,7 @@ impl Core {
         if unwritten.is_empty() || !may_call {
             return;
         }
+        overtaken.extend(unwritten.extract_if(.., |id| self.holdings.is_owed(*id)));
         unwritten
             .retain(|id| self.holdings.is_only_enrolled(*id) && !self.memory.roster.contains(id));
         let mut unwanted = unwritten.clone();
@@ -49,6 +52,26 @@ impl Core {
         }
     }
 
+    /// Moves the patients of whom this site never stored a record out of `purges`, and into batches
+    /// that say so.
+    pub(super) fn take_never_stored(&self, purges: &mut [Purge]) -> Vec<Vec<Attested>> {
+        let Unenrolling {
+            unwritten,
+            overtaken,
+            ..
+        } = &self.unenrolling;
+        let is_unstored = |id: &mut Pseudonym| unwritten.contains(id) || overtaken.contains(id);
+        let mut patients = Vec::new();
+        for purge in purges {
+            patients.extend(purge.pseudonyms.extract_if(.., is_unstored));
+        }
+        let batch = |some: &[Pseudonym]| {
+            let (pseudonyms, work) = (some.to_vec(), Work::nothing_stored());
+            vec![Attested { pseudonyms, work }]
+        };
+        patients.chunks(CALL_PATIENTS_MAX).map(batch).collect()
+    }
+
     /// Takes `reply` if it answers that call, and says whether it did.
     pub(super) fn take_unenrolment_reply(
         &mut self,
@@ -58,6 +81,7 @@ impl Core {
     ) -> bool {
         let Unenrolling {
             unwritten,
+            overtaken,
             call,
             rests_until,
         } = &mut self.unenrolling;
@@ -69,7 +93,9 @@ impl Core {
                 self.holdings.unenrol(&pseudonyms);
                 *rests_until = now + RETRY_MS.min(REST_FACTOR * now.saturating_sub(sent_at));
             }
-            Reply::Erased(erased) => erased.iter().for_each(|id| _ = unwritten.remove(id)),
+            Reply::Erased(erased) => {
+                overtaken.extend(erased.iter().filter_map(|id| unwritten.take(id)))
+            }
             _ => *rests_until = now + RETRY_MS,
         }
         true

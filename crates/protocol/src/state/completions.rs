@@ -138,7 +138,7 @@ impl State {
     }
 
     pub(super) fn holders_of(&self, key: impl ErasureKey) -> impl Iterator<Item = SiteId> {
-        let attested = self.erasures.attestations(key).map(|(site, _)| site);
+        let attested = self.erasures.emptied_sites(key);
         attested.chain(self.erasures.waiting_for(key))
     }
 

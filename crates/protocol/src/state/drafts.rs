@@ -220,6 +220,15 @@ impl State {
         links.take(DRAFT_PAGE_LINKS).collect()
     }
 
+    /// When each draft of any site began to wait, for the oldest `links_max` of their links.
+    pub(crate) fn draft_dates(&self, links_max: usize, wall_ms: u64) -> Vec<u64> {
+        let links = self.filed_at(self.sites_with_drafts(), Position::default());
+        let links = self.dated(links.take(links_max).collect(), wall_ms);
+        let drafts = links.chunk_by(|one, other| one.link.position == other.link.position);
+        let dates = drafts.filter_map(|draft| draft.iter().map(|each| each.since_ms).min());
+        dates.collect()
+    }
+
     /// Dates each of `links` by its word. A draft's id would not do, since a draft may get a new one.
     pub fn dated(&self, mut links: Vec<WaitingLink>, wall_ms: u64) -> Vec<WaitingLink> {
         for each in &mut links {

@@ -159,7 +159,7 @@ impl State {
     /// Whether a hospital has purged the `erased` identifier, or held it in a lost history. Entries of the
     /// first vocabulary count only the purge.
     fn had_records(&self, erased: Pseudonym) -> bool {
-        self.erasures.attestations(erased).next().is_some()
+        self.erasures.emptied_sites(erased).next().is_some()
             || (self.vocabulary() != Vocabulary::FIRST && self.was_held_earlier(erased))
     }
 
@@ -244,6 +244,8 @@ impl State {
             identifiers: person.len() as u32,
             holders: holders.sorted().dedup().count() as u32,
             erased: is_erased(asked),
+            was_held: self.was_anybody_held(asked, person.iter().copied()),
+            erased_others: self.erased_others(asked, person.iter().copied()),
             drafts: remainders
                 .of(around.into_iter().filter(|&member| is_erased(member)))
                 .drafts,

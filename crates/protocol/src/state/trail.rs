@@ -45,7 +45,9 @@ impl State {
         let acceptance = |&id: &Pseudonym| {
             let erased = self.erasures.locate(id)?;
             let erasure = self.erasures.at(erased);
-            let is_concerned = erasure.asked_at == site || self.holders_of(erased).contains(&site);
+            let is_concerned = erasure.asked_at == site
+                || self.holders_of(erased).contains(&site)
+                || self.erasures.has_attested(site, id);
             is_concerned.then_some(Acceptance {
                 accepted_ms: erasure.accepted_ms,
                 asked_at: erasure.asked_at,

@@ -115,6 +115,11 @@ fn network_concerns(network: &Network) -> Vec<String> {
             span(DEADLINE_MS.saturating_sub(age_ms))
         ));
     }
+    if let late @ 1.. = network.backlog.drafts_overdue {
+        concerns.push(format!(
+            "OVERDUE drafts of links in the whole network: {late}. `tamsin export` names their requests."
+        ));
+    }
     if network.backlog.addenda_open > 0 {
         concerns.push(format!(
             "Records of erased patients have turned up. Addenda that are open: {}, and overdue: {}.",
@@ -367,6 +372,7 @@ mod tests {
             let (overdue, oldest_accepted_at) =
                 (if hours > 72 { 2 } else { 0 }, Some(Timestamp(0)));
             let backlog = Backlog {
+                drafts_overdue: 0,
                 open: 2,
                 overdue,
                 blocked: 0,

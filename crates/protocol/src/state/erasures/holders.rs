@@ -6,7 +6,9 @@ use std::collections::BTreeSet;
 use itertools::Either;
 
 use super::{ErasureKey, Erasures, Located, by_site};
-use crate::{Attestation, Claim, LogIndex, Pseudonym, RosterStatus, Seal, SiteId, StaysDigest};
+use crate::{
+    Attestation, Claim, LogIndex, Pseudonym, RosterStatus, Seal, SiteId, StaysDigest, Work,
+};
 
 impl Erasures {
     /// Only a site that restores its roster can enrol patients who are erased. It then owes their
@@ -136,7 +138,12 @@ impl Erasures {
         attestation: &Attestation,
     ) {
         let (mut purged, mut attested) = (Vec::new(), Vec::new());
-        for pseudonym in attestation.pseudonyms() {
+        let no_work = Work::nothing_stored();
+        let claims = attestation.purges.iter().flat_map(|purge| {
+            let has_stored_nothing = purge.work == no_work;
+            (purge.pseudonyms.iter()).map(move |&pseudonym| (pseudonym, has_stored_nothing))
+        });
+        for (pseudonym, has_stored_nothing) in claims {
             let is_owed = |&index: &usize| self.listing_at(site, index).awaits(attestation.claim);
             let Some(index) = self.assigned_index(pseudonym).filter(is_owed) else {
                 continue;
@@ -147,6 +154,10 @@ impl Erasures {
                     purged.push(index);
                 }
                 Claim::Retrained => {
+                    // A site that has confirmed records has held them, whatever it says now.
+                    if has_stored_nothing && self.holders.get((pseudonym, site)) == Some(None) {
+                        self.nothing_stored.insert((index as u32, site), ());
+                    }
                     self.debtors.remove((index as u32, site));
                     self.attestations.insert((index as u32, site), log_index);
                     self.pending.entry(site).or_default().owed.remove(&index);
@@ -196,6 +207,17 @@ impl Erasures {
         key.index_in(self)
             .into_iter()
             .flat_map(|index| by_site(&self.attestations, index))
+    }
+
+    /// Those of these sites that had stored something, or could not tell.
+    pub(in crate::state) fn emptied_sites(
+        &self,
+        key: impl ErasureKey,
+    ) -> impl Iterator<Item = SiteId> {
+        key.index_in(self).into_iter().flat_map(move |index| {
+            let sites = by_site(&self.attestations, index).map(|(site, _)| site);
+            sites.filter(move |&site| self.nothing_stored.get((index, site)).is_none())
+        })
     }
 
     /// The sites that have enrolled `key` and not attested their retraining.
@@ -384,7 +406,7 @@ mod tests {
             root: tamsin_transparency::Hash::EMPTY,
             purges: vec![crate::Attested {
                 pseudonyms: vec![patient],
-                work: crate::Work::Listed(Vec::new()),
+                work: Work::Listed(Vec::new()),
             }],
             signature: [0; 64].into(),
         }

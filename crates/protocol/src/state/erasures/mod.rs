@@ -165,6 +165,8 @@ pub struct Erasures {
     attestations: Map<(u32, SiteId), LogIndex>,
     /// Where a holder attested its purge, if it did so before it had retrained.
     purges: Map<(u32, SiteId), LogIndex>,
+    /// The sites whose attestation says that they had only enrolled the patient, and stored nothing.
+    nothing_stored: Map<(u32, SiteId), ()>,
     pending: BTreeMap<SiteId, PendingErasures>,
     /// For each site, the indexes of the erasures that it has asked for, in any account of them.
     asked_by: BTreeMap<SiteId, IndexesOfSite>,
@@ -223,6 +225,7 @@ tables!(
     debtors,
     attestations,
     purges,
+    nothing_stored,
     pending,
     asked_by,
     earlier_fences,

@@ -1,7 +1,6 @@
-"""A feed links an erased patient to another chart, and nobody decides the draft for 73 hours. Another hospital's export counts the request as overdue, while its console says "nothing is late".
+"""Every hospital's console must count a link's draft that has waited for 73 hours as overdue, as its export does (promises 87 and 102).
 
-It breaks promises 87 and 102. The cause is that `Overview::backlog` in crates/protocol/src/overview/mod.rs knows no drafts, so a console counts only those of its own hospital.
-It would be right for the hub to count overdue drafts. With `control`, the console is that of the draft's hospital."""
+With `control`, the console is that of the draft's hospital."""
 
 import glob
 import os
@@ -39,9 +38,9 @@ def check() -> str:
         page.keyboard.press("Enter")
         page.get_by_text("erased, or held by nobody").wait_for()
         tile = page.locator(".tile", has=page.get_by_text("Overdue", exact=True)).inner_text()
-    need(
-        "nothing is late" not in tile, f"BUG: the export has an overdue request, and the console says: {tile}"
-    )
+    need("counting 1 draft" in tile, f"BUG: the export has an overdue request, and the console says: {tile}")
+    code, said = cli("status", c.dir / site)
+    need(code == 4 and "OVERDUE drafts" in said, f"BUG: the status exits with {code}, and says: {said}")
     return "ok"
 
 
