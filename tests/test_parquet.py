@@ -2,6 +2,7 @@
 
 import datetime
 import io
+import uuid
 from collections.abc import Callable
 from decimal import Decimal
 
@@ -98,3 +99,17 @@ def test_a_page_that_fails_its_checksum_is_refused(federation: Callable[..., Fed
     damaged = sound | {"data": sound["data"].replace(b"500001", b"500003", 1)}
     assert net.call("site-1", "/v1/records", **damaged).status_code in (400, 422)
     assert net.persist("site-1", "/v1/status")["records"] == 2
+
+
+def test_ids_may_be_uuids_and_wrong_columns_are_named(federation: Callable[..., Federation]) -> None:
+    net = federation(1).start()
+    patient = uuid.UUID("0f8fad5b-d9cb-469f-a165-70867728950e")
+    ids = {"patient_id": pa.array([patient.bytes] * 2, pa.uuid())}
+    assert net.persist("site-1", "/v1/records", **parquet(ids))["stored"] == 2
+    as_text = {"patient_id": pa.array([str(patient)] * 2)}
+    assert net.persist("site-1", "/v1/records", **parquet(as_text))["unchanged"] == 2
+
+    other = io.BytesIO()
+    pq.write_table(pa.table({"weight": [70]}), other)
+    problem = net.call("site-1", "/v1/records", **parquet({}) | {"data": other.getvalue()}).json()
+    assert "none of the columns of a record" in problem["detail"]

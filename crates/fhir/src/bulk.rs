@@ -328,6 +328,7 @@ fn check_observations<'a>(
             *export.skipped.entry(skip).or_default() += count;
         }
     };
+    count(Skip::Disputed, sorting.disputes() as u64);
     let mut unknown_units: Vec<(&Version, &ChartError)> = Vec::new();
     for observed in &server.observations {
         let (version, readings) = (&observed.version, &observed.readings);
@@ -366,7 +367,10 @@ fn check_observations<'a>(
                 // This is valid FHIR, and is reported among the skipped codes.
                 ChartError::NotQuantity(_) => {}
                 ChartError::Qualified(_) => count(Skip::Qualified, 1),
-                ChartError::Untimed(_) | ChartError::NoUnit(_) | ChartError::SkippedUnit(_) => {
+                ChartError::Untimed(_)
+                | ChartError::Status(_)
+                | ChartError::NoUnit(_)
+                | ChartError::SkippedUnit(_) => {
                     count(Skip::Unreadable(error.to_string()), 1);
                 }
                 ChartError::Unit { .. } => {

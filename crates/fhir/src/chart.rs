@@ -8,8 +8,9 @@ use tamsin_records::{MEASUREMENT_COUNT, Row};
 
 use crate::error::ChartError;
 use crate::mapping::{Mapping, column_index};
-use crate::observation::{Observation, Standing};
+use crate::observation::Observation;
 use crate::resources::Patient;
+use crate::standing::Standing;
 use crate::stay::StayPeriod;
 
 /// The label turns 1 this long before onset.
@@ -55,11 +56,16 @@ impl Readings {
                 readings.errors.push(ChartError::Qualified(rule.column));
                 continue;
             }
+            let Some(standing) = observation.standing() else {
+                let error = ChartError::Status(rule.column);
+                readings.errors.extend((!given.is_absent).then_some(error));
+                continue;
+            };
             let value = rule.read(given.quantity);
             match (value, time) {
                 (Ok(value), Some(time)) => readings.usable.push(Reading {
                     time,
-                    standing: observation.standing(),
+                    standing,
                     column: rule
                         .column
                         .index()
@@ -78,6 +84,13 @@ impl Readings {
             }
         }
         readings
+    }
+
+    /// Whether the time of its report is given in another form than FHIR requires.
+    pub fn has_odd_time(&self) -> bool {
+        self.usable
+            .iter()
+            .any(|reading| reading.standing.has_odd_time())
     }
 
     /// How many of the model's measurements it has, whether or not they can be read.
@@ -120,6 +133,23 @@ impl Chart {
             .iter()
             .map(|reading| (reading.column, reading.time))
             .collect()
+    }
+
+    /// How many times a measurement has a rival for the value that counts, and the times of their
+    /// reports cannot be compared.
+    pub(crate) fn disputes(&mut self) -> usize {
+        let cell = |reading: &Reading| (reading.time, reading.column);
+        self.readings
+            .sort_by_key(|reading| (cell(reading), reading.standing));
+        let is_disputed = |rivals: &&[Reading]| {
+            let last = &rivals[rivals.len() - 1];
+            let mut differing = rivals.iter().filter(|other| other.value != last.value);
+            differing.any(|other| other.standing.is_incomparable_with(last.standing))
+        };
+        let cells = self
+            .readings
+            .chunk_by(|one, other| cell(one) == cell(other));
+        cells.filter(is_disputed).count()
     }
 
     /// When hour 1 begins: at the start of `stay` if that has a time of day, and otherwise at the

@@ -4,7 +4,17 @@ use serde::Deserialize;
 use serde::de::IgnoredAny;
 
 use crate::moment::Moment;
-use crate::resources::{Coding, Concept, Lenient, Reference, is_withdrawn};
+use crate::resources::{
+    Coding, Concept, Identifier, Lenient, Meta, Reference, is_among, is_withdrawn,
+};
+use crate::visits::VisitNumber;
+
+/// The statuses of an Encounter that is over, in FHIR R4 and R5.
+const FINISHED: [&str; 4] = ["finished", "completed", "discharged", "discontinued"];
+/// All the others but those that withdraw it.
+#[rustfmt::skip]
+const UNFINISHED: [&str; 7] = ["planned", "arrived", "triaged", "in-progress", "onleave", "on-hold", "unknown"];
+const PLACE_STATUSES: [&str; 4] = ["planned", "reserved", "active", "completed"];
 
 /// A FHIR Encounter.
 #[derive(Default, Deserialize)]
@@ -12,6 +22,8 @@ use crate::resources::{Coding, Concept, Lenient, Reference, is_withdrawn};
 pub struct Encounter {
     /// The server's id for the encounter.
     pub id: Option<String>,
+    pub(crate) meta: Option<Meta>,
+    identifier: Option<Lenient<Vec<Identifier>>>,
     status: Option<String>,
     pub(crate) subject: Reference,
     period: Option<Period>,
@@ -81,6 +93,11 @@ impl Period {
         Moment::parse(self.end.as_ref()?)
     }
 
+    /// Whether it has an end that is neither a date alone nor an instant.
+    fn has_unreadable_end(&self) -> bool {
+        self.end.as_deref().is_some_and(Moment::is_unreadable)
+    }
+
     /// The text of its end, or else of its start.
     pub fn latest(&self) -> Option<&str> {
         self.end.as_deref().or(self.start.as_deref())
@@ -93,7 +110,32 @@ impl Encounter {
     }
 
     pub(crate) fn is_finished(&self) -> bool {
-        self.status.as_deref() == Some("finished")
+        is_among(self.status.as_deref(), &FINISHED)
+    }
+
+    /// Whether a status or a time that bounds a stay is given, and cannot be read. A start without a
+    /// time zone does not count, since it is taken for a date alone.
+    pub(crate) fn has_unreadable_bounds(&self) -> bool {
+        let status = self.status.as_deref();
+        let is_known = self.is_withdrawn() || self.is_finished() || is_among(status, &UNFINISHED);
+        let mut place_statuses = self.location.iter().filter_map(|it| it.status.as_deref());
+        let mut periods = self
+            .location
+            .iter()
+            .map(|it| &it.period)
+            .chain(&self.period);
+        (status.is_some() && !is_known)
+            || place_statuses.any(|status| !is_among(Some(status), &PLACE_STATUSES))
+            || periods
+                .any(|it| it.has_unreadable_end() || (it.start.is_some() && it.start().is_none()))
+    }
+
+    /// Its numbers, each also without its system, as a reference may give it.
+    pub(crate) fn numbers(&self) -> impl Iterator<Item = VisitNumber> {
+        let all = self.identifier.iter().filter_map(Lenient::read).flatten();
+        let bare = |it: &Identifier| VisitNumber::new(None, it.value.as_deref()?);
+        all.flat_map(move |it| [it.visit_number(), bare(it)])
+            .flatten()
     }
 
     pub(crate) fn start(&self) -> Option<Moment> {
@@ -106,7 +148,7 @@ impl Encounter {
 
     /// Its time, unless it is withdrawn, has no start or is only planned.
     pub(crate) fn visit(&self) -> Option<Visit> {
-        let has_happened = !self.is_withdrawn() && self.status.as_deref() != Some("planned");
+        let has_happened = !self.is_withdrawn() && !is_among(self.status.as_deref(), &["planned"]);
         Some(Visit {
             start: self.start().filter(|_| has_happened)?,
             end: self.end(),
@@ -122,7 +164,12 @@ impl Encounter {
 impl Whereabouts {
     /// Whether the patient has been there, and is not merely expected.
     pub fn has_begun(&self) -> bool {
-        !matches!(self.status.as_deref(), Some("planned" | "reserved"))
+        !is_among(self.status.as_deref(), &["planned", "reserved"])
+    }
+
+    /// Whether the patient is still there.
+    pub fn is_active(&self) -> bool {
+        is_among(self.status.as_deref(), &["active"])
     }
 
     /// Some servers list a room and a bed beside the unit that they are in.

@@ -37,8 +37,11 @@ pub enum ChartError {
     #[error("a value of {0} is not a number")]
     NotNumber(Column),
     /// The value may not be the patient's own, or may not mean what its code says.
-    #[error("a result of {0} has a focus or a modifierExtension")]
+    #[error("a result of {0} has a focus or a modifierExtension, or implicitRules")]
     Qualified(Column),
+    /// The status may be one that takes the result back.
+    #[error("a result of {0} has a status that FHIR does not define")]
+    Status(Column),
     /// The resource's fields are not those of FHIR.
     #[error("a resource is not well-formed FHIR")]
     Malformed,
@@ -56,6 +59,7 @@ impl ChartError {
             | Self::Untimed(column)
             | Self::NotQuantity(column)
             | Self::Qualified(column)
+            | Self::Status(column)
             | Self::NotNumber(column) => Some(*column),
             Self::Malformed => None,
         }

@@ -1,18 +1,13 @@
 //! What a server's resources say of a hospital: which Locations give intensive care, and which
 //! Encounters are parts of others.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::iter::successors;
 
 use crate::encounter::{Encounter, Location, Place, Whereabouts};
 use crate::mapping::Mapping;
 use crate::resources::{Concept, Lenient, SNOMED, referenced_id};
-
-/// How many times `partOf` is followed, which also ends a circle.
-const DEPTH_MAX: usize = 8;
-/// `partOf` is not followed to a longer id, which would be costly to look up for each observation.
-/// FHIR allows 64 bytes.
-const ID_BYTES_MAX: usize = 256;
+use crate::visits::{DEPTH_MAX, ID_BYTES_MAX, Visits};
 
 /// HL7's roles of a location, in the system that has had two addresses which end so.
 const ROLE_SYSTEM: &str = "RoleCode";
@@ -55,21 +50,10 @@ struct KnownLocation {
     has_unnamed_whole: bool,
 }
 
-/// The Encounter under which an observation is filed, as seen from one stay.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Filing {
-    Own,
-    /// None at all, one that the stay is a part of, or a part of the stay.
-    Around,
-    Unrelated,
-}
-
 pub(crate) struct Hospital<'a> {
     mapping: &'a Mapping,
     locations: HashMap<String, KnownLocation>,
-    /// For the id of each Encounter that is a part of another, the id of that one.
-    parents: HashMap<String, String>,
-    withdrawn_encounters: HashSet<String>,
+    pub visits: Visits,
 }
 
 impl<'a> Hospital<'a> {
@@ -77,8 +61,7 @@ impl<'a> Hospital<'a> {
         Self {
             mapping,
             locations: HashMap::new(),
-            parents: HashMap::new(),
-            withdrawn_encounters: HashSet::new(),
+            visits: Visits::default(),
         }
     }
 
@@ -86,43 +69,6 @@ impl<'a> Hospital<'a> {
     pub fn add_location(&mut self, location: Location) {
         let known = self.examine(&location);
         self.locations.extend(location.id.map(|id| (id, known)));
-    }
-
-    /// Takes what an Encounter says of itself, in place of what was known under its id.
-    pub fn add_encounter(&mut self, id: &str, encounter: &Encounter, is_withdrawn: bool) {
-        let parent = encounter.part_of.encounter();
-        match parent.filter(|parent| parent.len() <= ID_BYTES_MAX) {
-            Some(parent) => self.parents.insert(id.into(), parent.into()),
-            None => self.parents.remove(id),
-        };
-        match is_withdrawn {
-            true => self.withdrawn_encounters.insert(id.into()),
-            false => self.withdrawn_encounters.remove(id),
-        };
-    }
-
-    /// How the Encounter `filed_under` stands to that of `stay`.
-    pub fn filing(&self, filed_under: Option<&str>, stay: Option<&str>) -> Filing {
-        let Some((filed_under, stay)) = filed_under.zip(stay) else {
-            return Filing::Around;
-        };
-        let is_related =
-            || self.is_part_of(stay, filed_under) || self.is_part_of(filed_under, stay);
-        if filed_under == stay {
-            Filing::Own
-        } else if is_related() && !self.withdrawn_encounters.contains(filed_under) {
-            Filing::Around
-        } else {
-            Filing::Unrelated
-        }
-    }
-
-    fn is_part_of(&self, part: &str, whole: &str) -> bool {
-        if part.len() > ID_BYTES_MAX {
-            return false;
-        }
-        let ancestors = successors(self.parents.get(part), |id| self.parents.get(*id));
-        ancestors.take(DEPTH_MAX).any(|id| id == whole)
     }
 
     /// Each place where the patient has been during `encounter`, with its care. A place gives
@@ -221,6 +167,7 @@ pub(crate) fn care_during(encounter: &Encounter) -> Care {
         Some("AMB" | "EMER" | "FLD" | "HH" | "NONAC" | "OBSENC" | "PRENC" | "SS" | "VR") => {
             Care::Other
         }
+        _ if matches!(encounter.class, Some(Lenient::Malformed(_))) => Care::Other,
         _ => Care::Unknown,
     }
 }

@@ -28,10 +28,12 @@ mod series;
 mod server;
 mod skip;
 mod sorting;
+mod standing;
 mod stay;
 mod subject;
 mod units;
 mod version;
+mod visits;
 
 pub use bulk::{Export, ExportError, read_export};
 pub use chart::Chart;

@@ -52,7 +52,7 @@ fn observe(
     version.is_withdrawn = observation.is_withdrawn();
     version.is_subset = observation.is_subset();
     let encounter = observation.encounter();
-    let (filed_under, subject) = match encounter.and_then(|id| labels.index_of(id)) {
+    let (filed_under, subject) = match encounter.as_ref().and_then(|it| labels.index_of(it.id()?)) {
         Some(stay) if version.is_withdrawn => (FiledUnder::Labelled(stay), Subject::Unstated),
         Some(stay) => {
             let labelled = labels.stays[stay].patient.expose();
@@ -69,7 +69,7 @@ fn observe(
                 return Observed::unread(version);
             }
             let subject = Subject::stated(&observation.subject);
-            (FiledUnder::Other(encounter.map(Box::from)), subject)
+            (FiledUnder::Other(encounter), subject)
         }
     };
     let readings = (!version.is_withdrawn).then(|| Readings::of(mapping, observation));

@@ -30,6 +30,11 @@ impl Moment {
         text.len() <= DATE_BYTES
     }
 
+    /// Whether `text` is neither a date alone nor a time with its zone.
+    pub fn is_unreadable(text: &str) -> bool {
+        Self::parse(text).is_none_or(|it| it.instant.is_none() && !Self::is_date_alone(text))
+    }
+
     /// How long after `other` this is. That is a number of whole days if either is a date alone.
     pub fn since(self, other: Self) -> SignedDuration {
         match self.instant.zip(other.instant) {

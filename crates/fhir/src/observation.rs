@@ -6,7 +6,9 @@ use serde::de::IgnoredAny;
 
 use crate::encounter::Period;
 use crate::moment::Moment;
-use crate::resources::{Concept, Lenient, Meta, Reference, is_withdrawn};
+use crate::resources::{Concept, Lenient, Meta, Reference, is_among, is_withdrawn};
+use crate::standing::{Reported, Stage, Standing};
+use crate::visits::NamedEncounter;
 
 const UCUM: &str = "http://unitsofmeasure.org";
 
@@ -15,7 +17,7 @@ const UCUM: &str = "http://unitsofmeasure.org";
 #[serde(rename_all = "camelCase")]
 pub struct Observation {
     pub(crate) id: Option<String>,
-    meta: Option<Meta>,
+    pub(crate) meta: Option<Meta>,
     status: Option<String>,
     #[serde(default)]
     category: Vec<Concept>,
@@ -25,7 +27,11 @@ pub struct Observation {
     #[serde(default)]
     pub(crate) subject: Reference,
     #[serde(default)]
-    pub(crate) encounter: Reference,
+    encounter: Reference,
+    /// What FHIR STU3 calls `encounter`.
+    #[serde(default)]
+    context: Reference,
+    implicit_rules: Option<IgnoredAny>,
     #[serde(default)]
     focus: Vec<IgnoredAny>,
     #[serde(default)]
@@ -60,43 +66,37 @@ pub(crate) struct Value<'a> {
     pub is_qualified: bool,
 }
 
-/// Of two results for one measurement and time, the one with the greater standing counts.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Standing {
-    stage: Stage,
-    reported: Option<Timestamp>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Stage {
-    Preliminary,
-    Final,
-    Corrected,
-}
-
 impl Observation {
-    pub(crate) fn standing(&self) -> Standing {
-        let stage = match self.status.as_deref() {
-            Some("preliminary") => Stage::Preliminary,
-            Some("amended" | "corrected") => Stage::Corrected,
-            _ => Stage::Final,
-        };
-        let issued = self
-            .issued
-            .as_ref()
-            .and_then(|text| text.read()?.parse().ok());
+    /// Nothing if its status is none of FHIR's, and so may be one that takes it back.
+    pub(crate) fn standing(&self) -> Option<Standing> {
+        let status = Some(self.status.as_deref().unwrap_or("unknown"));
+        let stages = [
+            (Stage::Preliminary, ["preliminary", "registered"]),
+            (Stage::Final, ["final", "unknown"]),
+            (Stage::Corrected, ["amended", "corrected"]),
+        ];
+        let (stage, _) = stages
+            .into_iter()
+            .find(|(_, codes)| is_among(status, codes))?;
+        let issued = self.issued.as_ref();
+        let issued = issued.map(|text| text.read().map_or("", String::as_str));
         // Two final results may be of two devices, and the order of their storing means nothing.
-        let reported = issued.or_else(|| self.updated().filter(|_| stage != Stage::Final));
-        Standing { stage, reported }
+        let updated = self.meta.as_ref().filter(|_| stage != Stage::Final);
+        let reported = issued
+            .or_else(|| updated?.updated_text())
+            .map(Reported::parse);
+        Some(Standing { stage, reported })
     }
 
     pub(crate) fn body_site(&self) -> Option<&Concept> {
         self.body_site.as_ref()?.read()
     }
 
-    /// The id of the encounter that it belongs to, if it says.
-    pub fn encounter(&self) -> Option<&str> {
-        self.encounter.encounter()
+    /// The Encounter that it belongs to, if it says.
+    pub(crate) fn encounter(&self) -> Option<NamedEncounter> {
+        self.encounter
+            .encounter()
+            .or_else(|| self.context.encounter())
     }
 
     /// When the server last changed it, if it says.
@@ -169,11 +169,13 @@ impl Observation {
     }
 
     fn is_qualified(&self) -> bool {
-        !self.focus.is_empty() || !self.modifier_extension.is_empty()
+        !self.focus.is_empty()
+            || !self.modifier_extension.is_empty()
+            || self.implicit_rules.is_some()
     }
 
     fn is_pending(&self) -> bool {
-        self.status.as_deref() == Some("registered")
+        is_among(self.status.as_deref(), &["registered"])
     }
 }
 

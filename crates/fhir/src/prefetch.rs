@@ -11,7 +11,7 @@ use tamsin_records::{Column, GAP_HOURS, Row};
 use crate::chart::Chart;
 use crate::encounter::{Encounter, Visit};
 use crate::error::ChartError;
-use crate::hospital::{Filing, Hospital};
+use crate::hospital::Hospital;
 use crate::mapping::{Mapping, column_index};
 use crate::moment::Moment;
 use crate::naming::Naming;
@@ -23,6 +23,7 @@ use crate::resources::{
 use crate::stay::{LEAD_UP, Placement, StayPeriod};
 use crate::subject::has_number;
 use crate::version::Age;
+use crate::visits::Filing;
 
 /// How far the clock of an EHR or a monitor may be ahead of the site's.
 const CLOCK_SKEW: SignedDuration = SignedDuration::from_mins(5);
@@ -75,6 +76,10 @@ pub enum Caveat {
     Unrecognised,
     /// Observations within another were left out.
     Contained,
+    /// An Encounter has a status or a time that cannot be read.
+    UnreadableBounds,
+    /// Two results for one measurement and time differ, and the times of their reports cannot be compared.
+    Disputed,
 }
 
 impl Caveat {
@@ -126,6 +131,16 @@ impl Caveat {
                 Doubt::UNREADABLE_CODE,
                 "Left out: results that are contained in another Observation.",
             ),
+            Self::UnreadableBounds => (
+                Doubt::UNREADABLE_CODE,
+                "An encounter has a status or a time that cannot be read, so results from outside \
+                 this stay may have been used.",
+            ),
+            Self::Disputed => (
+                Doubt::UNREADABLE_CODE,
+                "Two results for one measurement and time differ, and the times at which they were \
+                 issued cannot be compared, so the superseded one may have been used.",
+            ),
             Self::Unrecognised => (
                 Doubt::UNREADABLE_CODE,
                 "Left out: results that are not Observations, or have neither a LOINC code nor one \
@@ -164,7 +179,14 @@ pub struct ChartedStay {
 impl ChartedStay {
     /// The stay, or why no risk can be given.
     pub fn read(mapping: &Mapping, call: Prefetched<'_>) -> Result<Self, String> {
-        let (mut stay, patient_id) = (Self::default(), call.patient_id);
+        // Some EHRs write a reference where CDS Hooks has the bare id.
+        let patient_id = bare_id(call.patient_id, "Patient");
+        let open_id = call.encounter_id.map(|id| bare_id(id, "Encounter"));
+        let mut stay = Self::default();
+        let sent = [&call.patient, &call.encounter, &call.observations];
+        if sent.into_iter().flatten().any(Resource::is_subset) {
+            stay.caveats.insert(Caveat::Incomplete);
+        }
         let patient = match call.patient {
             Some(Resource::Patient(patient)) => {
                 stay.attribute(patient.id.as_deref().map(|id| id == patient_id))?;
@@ -179,7 +201,7 @@ impl ChartedStay {
         };
         let sent_id = encounter.as_ref().and_then(|sent| sent.id.as_deref());
         if let Some(encounter) = &encounter {
-            let is_asked_for = call.encounter_id.zip(sent_id).map(|(own, id)| own == id);
+            let is_asked_for = open_id.zip(sent_id).map(|(own, id)| own == id);
             if is_asked_for == Some(false) {
                 return Err("the EHR sent another encounter than the one that is open".into());
             }
@@ -189,7 +211,7 @@ impl ChartedStay {
             refuse_modifiers(&encounter.modifier_extension)?;
             let by_context = is_asked_for.filter(|_| !encounter.subject.is_opaque());
             stay.attribute(names(&encounter.subject, patient_id, &patient).or(by_context))?;
-            if call.encounter_id.is_some() && sent_id.is_none() {
+            if open_id.is_some() && sent_id.is_none() {
                 stay.caveats.insert(Caveat::Unattributed);
             }
         }
@@ -199,7 +221,7 @@ impl ChartedStay {
             None => Bundle::default(),
         };
         stay.check_origin(mapping, call.server, encounter.as_deref(), &bundle)?;
-        let (encounter_id, now) = (call.encounter_id.or(sent_id), Timestamp::now().into());
+        let (encounter_id, now) = (open_id.or(sent_id), Timestamp::now().into());
         let mut hospital = Hospital::new(mapping);
         if let Some(Resource::Bundle(locations)) = call.locations {
             for entry in locations.entry {
@@ -221,10 +243,15 @@ impl ChartedStay {
         if let Some(encounter) = &encounter {
             bounds
                 .hospital
-                .add_encounter(encounter_id.unwrap_or_default(), encounter, false);
+                .visits
+                .add(encounter_id.unwrap_or_default(), encounter, false);
+            stay.check_bounds(encounter);
             stay.period = StayPeriod::present(encounter, &bounds.hospital, now);
         }
-        let chart = stay.chart(mapping, &bounds, &observations)?;
+        let mut chart = stay.chart(mapping, &bounds, &observations)?;
+        if chart.disputes() > 0 {
+            stay.caveats.insert(Caveat::Disputed);
+        }
         let Some(latest) = chart.latest() else {
             let reason = "this stay has no vital sign or laboratory result that the model can use";
             let errors = stay.unreadable.values().map(|error| format!("; {error}"));
@@ -310,6 +337,12 @@ impl ChartedStay {
         Ok(())
     }
 
+    fn check_bounds(&mut self, encounter: &Encounter) {
+        if encounter.has_unreadable_bounds() {
+            self.caveats.insert(Caveat::UnreadableBounds);
+        }
+    }
+
     /// Refuses a call in which the patient's id may be another server's.
     fn check_origin(
         &mut self,
@@ -349,6 +382,7 @@ impl ChartedStay {
                 self.leave_out(ChartError::Malformed);
                 continue;
             };
+            is_partial |= resource.is_subset();
             match resource {
                 Resource::Observation(observation) => observations.push(*observation),
                 Resource::Patient(included) => {
@@ -356,6 +390,7 @@ impl ChartedStay {
                 }
                 Resource::Encounter(included) => {
                     self.attribute(names(&included.subject, bounds.patient_id, bounds.patient))?;
+                    self.check_bounds(&included);
                     bounds.include(&included, full_url.as_deref())?;
                 }
                 Resource::Location(location) => bounds.hospital.add_location(location),
@@ -403,7 +438,7 @@ impl ChartedStay {
             }
         }
         for (id, visit) in &bounds.visits {
-            if bounds.hospital.filing(Some(id), bounds.encounter_id) == Filing::Unrelated {
+            if bounds.hospital.visits.filing_of(id, bounds.encounter_id) == Filing::Unrelated {
                 self.period.yield_to(*visit, None);
             }
         }
@@ -484,6 +519,12 @@ impl ChartedStay {
     }
 }
 
+/// `7` for both `7` and `Patient/7`, if that is the `resource_type`.
+fn bare_id<'a>(id: &'a str, resource_type: &str) -> &'a str {
+    let rest = id.strip_prefix(resource_type);
+    rest.and_then(|rest| rest.strip_prefix('/')).unwrap_or(id)
+}
+
 /// Only the newest version of each Observation counts, as in an export.
 fn newest_versions(observations: Vec<Observation>) -> Result<Vec<Observation>, &'static str> {
     let age = |observation: &Observation| Age {
@@ -542,7 +583,8 @@ impl Bounds<'_> {
             return Err(WITHDRAWN_ENCOUNTER);
         }
         self.hospital
-            .add_encounter(id, encounter, encounter.is_withdrawn());
+            .visits
+            .add(id, encounter, encounter.is_withdrawn());
         self.visits
             .extend(encounter.visit().map(|visit| (id.into(), visit)));
         let uuid = full_url.and_then(|url| url.strip_prefix("urn:uuid:"));
@@ -552,13 +594,15 @@ impl Bounds<'_> {
     }
 
     fn filing(&self, observation: &Observation) -> Filing {
-        let id_of = |named| {
-            self.encounters_by_uuid
-                .get(named)
-                .map_or(named, String::as_str)
-        };
-        self.hospital
-            .filing(observation.encounter().map(id_of), self.encounter_id)
+        let named = observation.encounter();
+        let by_uuid = named
+            .as_ref()
+            .and_then(|it| self.encounters_by_uuid.get(it.id()?));
+        let visits = &self.hospital.visits;
+        match by_uuid {
+            Some(id) => visits.filing_of(id, self.encounter_id),
+            None => visits.filing(named.as_ref(), self.encounter_id),
+        }
     }
 }
 

@@ -9,6 +9,7 @@ use tamsin_records::is_padded;
 use crate::encounter::{Encounter, Location};
 use crate::observation::Observation;
 use crate::outcome::Outcome;
+use crate::visits::{NamedEncounter, VisitNumber};
 
 pub(crate) const LOINC: &str = "http://loinc.org";
 pub(crate) const SNOMED: &str = "http://snomed.info/sct";
@@ -60,6 +61,18 @@ impl Resource {
         })
     }
 
+    /// Whether the server says that it has left parts of it out.
+    pub(crate) fn is_subset(&self) -> bool {
+        let meta = match self {
+            Self::Observation(observation) => &observation.meta,
+            Self::Patient(patient) => &patient.meta,
+            Self::Encounter(encounter) => &encounter.meta,
+            Self::Bundle(bundle) => &bundle.meta,
+            _ => return false,
+        };
+        meta.as_ref().is_some_and(Meta::is_subset)
+    }
+
     /// Whom it says that it is about.
     pub(crate) fn subject(&self) -> Option<&Reference> {
         match self {
@@ -83,11 +96,12 @@ pub struct Bundle {
 }
 
 /// What a server notes on any resource.
-#[derive(PartialEq, Deserialize)]
+#[derive(Clone, PartialEq, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub(crate) struct Meta {
     last_updated: Option<String>,
     tag: Option<Vec<Coding>>,
+    security: Option<Vec<Coding>>,
 }
 
 impl Meta {
@@ -96,10 +110,15 @@ impl Meta {
         self.last_updated.as_ref()?.parse().ok()
     }
 
+    /// The same, as it was written.
+    pub fn updated_text(&self) -> Option<&str> {
+        self.last_updated.as_deref()
+    }
+
     /// Whether the server says that it has left parts of the resource out.
     pub fn is_subset(&self) -> bool {
-        let mut tags = self.tag.iter().flatten();
-        tags.any(|tag| matches!(tag.code.as_deref(), Some("SUBSETTED" | "REDACTED")))
+        let mut labels = self.tag.iter().chain(&self.security).flatten();
+        labels.any(|label| is_among(label.code.as_deref(), &["SUBSETTED", "REDACTED", "MASKED"]))
     }
 }
 
@@ -146,11 +165,10 @@ impl<T> Lenient<T> {
 }
 
 impl Bundle {
-    /// Whether it says that it is one page of several, or that the server left parts out.
+    /// Whether it says that it is one page of several.
     pub(crate) fn is_partial(&self) -> bool {
         let mut relations = self.link.iter().filter_map(|link| link.relation.as_deref());
         relations.any(|relation| matches!(relation, "next" | "previous" | "prev"))
-            || self.meta.as_ref().is_some_and(Meta::is_subset)
     }
 }
 
@@ -160,6 +178,7 @@ impl Bundle {
 pub struct Patient {
     /// The server's id for the patient.
     pub id: Option<String>,
+    meta: Option<Meta>,
     pub(crate) gender: Option<String>,
     pub(crate) birth_date: Option<String>,
     multiple_birth_boolean: Option<bool>,
@@ -203,6 +222,11 @@ pub(crate) struct Identifier {
 }
 
 impl Identifier {
+    /// The same, as the number of a visit.
+    pub(crate) fn visit_number(&self) -> Option<VisitNumber> {
+        VisitNumber::new(self.system.as_deref(), self.value.as_deref()?)
+    }
+
     /// Its codes in HL7's table of identifier types, which has had two addresses.
     pub(crate) fn types(&self) -> impl Iterator<Item = &str> {
         let tables = [
@@ -231,7 +255,12 @@ pub(crate) fn refuse_modifiers(modifiers: &[IgnoredAny]) -> Result<(), &'static 
 
 /// Whether a resource's `status` takes it back.
 pub(crate) fn is_withdrawn(status: Option<&str>) -> bool {
-    matches!(status, Some("entered-in-error" | "cancelled"))
+    is_among(status, &["entered-in-error", "cancelled"])
+}
+
+/// Whether `code` is one of the `known`. Some servers write codes in capitals.
+pub(crate) fn is_among(code: Option<&str>, known: &[&str]) -> bool {
+    code.is_some_and(|code| known.iter().any(|each| each.eq_ignore_ascii_case(code)))
 }
 
 #[derive(Clone, Default, PartialEq, Deserialize)]
@@ -240,6 +269,7 @@ pub(crate) struct Reference {
     #[serde(rename = "type")]
     kind: Option<String>,
     pub(crate) identifier: Option<Box<Identifier>>,
+    display: Option<IgnoredAny>,
 }
 
 /// How a reference names a Patient.
@@ -326,9 +356,16 @@ impl Reference {
         id_in_path(self.reference.as_deref()?, resource_type)
     }
 
-    /// The id of the Encounter that it names.
-    pub(crate) fn encounter(&self) -> Option<&str> {
-        referenced_id(self.reference.as_deref()?, "Encounter")
+    /// The Encounter that it names, unless it says nothing at all.
+    pub(crate) fn encounter(&self) -> Option<NamedEncounter> {
+        let url = self.reference.as_deref().unwrap_or_default();
+        let by_id = referenced_id(url, "Encounter").map(|id| NamedEncounter::Id(id.into()));
+        let search = url.split_once("Encounter?identifier=");
+        let number = search.and_then(|(_, search)| searched(search));
+        let number = number.as_ref().or(self.identifier.as_deref());
+        let by_number = || number?.visit_number().map(NamedEncounter::Number);
+        let unreadable = (*self != Self::default()).then_some(NamedEncounter::Unreadable);
+        by_id.or_else(by_number).or(unreadable)
     }
 }
 

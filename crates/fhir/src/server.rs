@@ -20,6 +20,7 @@ use crate::resources::{Patient, Resource, is_resource_id, printable, refuse_modi
 use crate::skip::{Skip, Skipped};
 use crate::subject::Subject;
 use crate::version::{Deletions, Envelope, Retracted, Version};
+use crate::visits::NamedEncounter;
 
 /// The newest version of a labelled Encounter.
 pub(crate) struct Admission {
@@ -50,8 +51,8 @@ pub(crate) struct Observed {
 pub(crate) enum FiledUnder {
     /// By index into the labels.
     Labelled(usize),
-    /// The id of one that has no label, if it names any.
-    Other(Option<Box<str>>),
+    /// One that has no label or is not named by its id, if it names any.
+    Other(Option<NamedEncounter>),
 }
 
 impl Observed {
@@ -74,11 +75,15 @@ impl Observed {
         }
     }
 
-    /// Whether it names a labelled Encounter, or else no Encounter and perhaps a labelled patient.
+    /// Whether it names a labelled Encounter, or else no Encounter's id and perhaps a labelled patient.
     fn is_labelled(&self) -> bool {
         matches!(
             (&self.filed_under, &self.subject),
-            (FiledUnder::Labelled(_), _) | (FiledUnder::Other(None), Subject::Other(_))
+            (FiledUnder::Labelled(_), _)
+                | (
+                    FiledUnder::Other(None | Some(NamedEncounter::Number(_))),
+                    Subject::Other(_)
+                )
         )
     }
 }
@@ -213,6 +218,9 @@ impl<'a> Server<'a> {
 
     fn admit(&mut self, id: Option<&str>, admission: Admission) -> Result<(), String> {
         self.note_visit(id, &admission);
+        if admission.encounter.has_unreadable_bounds() {
+            self.skip(Skip::Bounds);
+        }
         let Some(stay) = id.and_then(|id| self.labels.index_of(id)) else {
             self.relate(id, &admission);
             self.skip(match admission.version.is_withdrawn {
@@ -273,7 +281,8 @@ impl<'a> Server<'a> {
     fn relate(&mut self, id: Option<&str>, Admission { version, encounter }: &Admission) {
         if let Some(id) = id {
             self.hospital
-                .add_encounter(id, encounter, version.is_withdrawn);
+                .visits
+                .add(id, encounter, version.is_withdrawn);
         }
     }
 

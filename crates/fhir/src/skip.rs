@@ -24,6 +24,8 @@ pub enum Skip {
     UncheckedSubject,
     BirthDate,
     Gender,
+    Bounds,
+    Disputed,
 }
 
 impl fmt::Display for Skip {
@@ -41,7 +43,7 @@ impl fmt::Display for Skip {
             }
             Self::OtherEncounter => {
                 "readings from the time of a labelled stay that name another Encounter, which partOf \
-                 does not connect with the stay's"
+                 does not connect with the stay's, or name one by a number or in a form that shows none"
             }
             Self::TimeOfAdmission => {
                 "times of admission that are a date alone or have no time zone; those stays' hours \
@@ -61,6 +63,14 @@ impl fmt::Display for Skip {
             Self::DeletedPatient => "deletions of Patients; only `tamsin erase` removes a patient",
             Self::BirthDate => "stays' ages, because the Patient's birthDate is not written like 1960-01-31",
             Self::Gender => "stays' sexes, because the Patient's gender is none of male, female, other and unknown",
+            Self::Bounds => {
+                "statuses and times of Encounters, because they are not written as FHIR requires, with a \
+                 time zone; stays may therefore have readings from outside them"
+            }
+            Self::Disputed => {
+                "checks of which of two results for one measurement and time came later, because the \
+                 times in `issued` lack a zone or cannot be read; the superseded value may be stored"
+            }
             Self::UncheckedSubject => {
                 "checks of the labels against a subject that names no Patient of these exports"
             }

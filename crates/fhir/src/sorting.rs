@@ -3,11 +3,14 @@
 //! Laboratories file a result under the hospital admission, or under no Encounter. Such a result
 //! joins a stay by its patient and its time, as it does on a card.
 
-use crate::hospital::Filing;
+use std::collections::HashMap;
+
+use crate::chart::Chart;
 use crate::labels::Labels;
 use crate::server::{FiledUnder, Observed, Server};
 use crate::stay::{Placement, StayPeriod};
 use crate::subject::Judge;
+use crate::visits::Filing;
 
 pub(crate) struct Sorting<'a> {
     server: &'a Server<'a>,
@@ -30,10 +33,12 @@ impl<'a> Sorting<'a> {
             .iter()
             .filter(|observed| !observed.version.is_withdrawn)
         {
-            if let Some((stay, time)) = observed.stay().zip(observed.time)
-                && let Some(period) = &mut periods[stay]
-            {
-                period.extend_to_own_observation(time);
+            for (stay, filing) in filings(server, labels, &judge, observed) {
+                if let (Filing::Own, Some(time), Some(period)) =
+                    (filing, observed.time, &mut periods[stay])
+                {
+                    period.extend_to_own_observation(time);
+                }
             }
         }
         // Labels play no part here, or taking an erased stay out of them would hand its results to
@@ -45,7 +50,7 @@ impl<'a> Sorting<'a> {
             };
             for &stay in patient.map_or(&[][..], |patient| labels.stays_of(patient)) {
                 let own = Some(labels.stays[stay].encounter.as_str());
-                if server.hospital.filing(Some(id), own) == Filing::Unrelated
+                if server.hospital.visits.filing_of(id, own) == Filing::Unrelated
                     && let Some(period) = &mut periods[stay]
                 {
                     let retracted = known.retraction.as_ref().and_then(|it| it.updated);
@@ -63,21 +68,8 @@ impl<'a> Sorting<'a> {
 
     /// Each labelled stay of the Observation's patient, with where the Observation lies in it.
     pub fn place(&self, observed: &'a Observed) -> impl Iterator<Item = (usize, Placement)> {
-        let (patient, encounter) = match &observed.filed_under {
-            // The whole export is refused if such an Observation's subject is somebody else.
-            FiledUnder::Labelled(stay) => {
-                let stay = &self.labels.stays[*stay];
-                (Some(stay.patient.expose()), Some(stay.encounter.as_str()))
-            }
-            FiledUnder::Other(encounter) => (
-                self.judge.patient_of(&observed.subject),
-                encounter.as_deref(),
-            ),
-        };
-        let stays = patient.map_or(&[][..], |patient| self.labels.stays_of(patient));
-        stays.iter().filter_map(move |&stay| {
-            let own = Some(self.labels.stays[stay].encounter.as_str());
-            let filing = self.server.hospital.filing(encounter, own);
+        let filings = filings(self.server, self.labels, &self.judge, observed);
+        filings.filter_map(|(stay, filing)| {
             Some((
                 stay,
                 self.periods[stay].as_ref()?.place(filing, observed.time),
@@ -92,4 +84,53 @@ impl<'a> Sorting<'a> {
             .filter(|(_, placement)| *placement == Placement::Within);
         within.map(|(stay, _)| stay)
     }
+
+    /// The sum of [`Chart::disputes`] over the stays.
+    pub fn disputes(&self) -> usize {
+        let in_force = || {
+            self.server
+                .observations
+                .iter()
+                .filter(|it| !it.version.is_withdrawn)
+        };
+        let odd = in_force().filter(|it| it.readings.has_odd_time());
+        let stays = odd.flat_map(|observed| self.stays_of(observed));
+        let mut charts: HashMap<_, _> = stays.map(|stay| (stay, Chart::default())).collect();
+        if charts.is_empty() {
+            return 0;
+        }
+        for observed in in_force() {
+            for stay in self.stays_of(observed) {
+                charts
+                    .entry(stay)
+                    .and_modify(|chart| chart.extend(&observed.readings));
+            }
+        }
+        charts.values_mut().map(Chart::disputes).sum()
+    }
+}
+
+/// Each labelled stay of the Observation's patient, with how the Observation's Encounter stands to it.
+fn filings<'a>(
+    server: &'a Server,
+    labels: &'a Labels,
+    judge: &Judge<'a>,
+    observed: &'a Observed,
+) -> impl Iterator<Item = (usize, Filing)> + use<'a> {
+    let patient = match observed.filed_under {
+        // The whole export is refused if such an Observation's subject is somebody else.
+        FiledUnder::Labelled(stay) => Some(labels.stays[stay].patient.expose()),
+        FiledUnder::Other(_) => judge.patient_of(&observed.subject),
+    };
+    let stays = patient.map_or(&[][..], |patient| labels.stays_of(patient));
+    let (visits, id_of) = (&server.hospital.visits, |stay: usize| {
+        labels.stays[stay].encounter.as_str()
+    });
+    stays.iter().map(move |&stay| {
+        let filing = match &observed.filed_under {
+            FiledUnder::Labelled(named) => visits.filing_of(id_of(*named), Some(id_of(stay))),
+            FiledUnder::Other(named) => visits.filing(named.as_ref(), Some(id_of(stay))),
+        };
+        (stay, filing)
+    })
 }

@@ -8,8 +8,9 @@ use std::cmp::min_by_key;
 use jiff::SignedDuration;
 
 use crate::encounter::{Encounter, Visit, Whereabouts};
-use crate::hospital::{Care, Filing, Hospital, care_during};
+use crate::hospital::{Care, Hospital, care_during};
 use crate::moment::Moment;
+use crate::visits::Filing;
 
 /// What precedes admission by less than this may be of the same illness, as an emergency
 /// department's lactate is.
@@ -185,7 +186,7 @@ fn spells(visited: &[(&Whereabouts, Care)], encounter_start: Option<Moment>) -> 
     for &(start, entry, _) in moves.iter().filter(|(.., care)| *care == Care::Intensive) {
         let next = moves.partition_point(|(other, ..)| other.order() <= start.order());
         let next_move = moves.get(next).map(|(start, ..)| *start);
-        let is_still_there = entry.status.as_deref() == Some("active");
+        let is_still_there = entry.is_active();
         let end = entry.period.end().or(next_move.filter(|_| !is_still_there));
         match spells.last_mut() {
             Some(last) if last.end.is_none_or(|left| start.since(left) < ABSENCE_MAX) => {

@@ -63,6 +63,11 @@ pub enum Error {
     )]
     NoHeader,
     #[error(
+        "this Parquet file has none of the columns of a record; name them patient_id, encounter_id, \
+         hour and so on"
+    )]
+    OtherColumns,
+    #[error(
         "too much to take in one request; send at most {} rows at a time, in fewer stays if \
          they have hundreds of thousands",
         crate::ROWS_MAX
@@ -96,6 +101,17 @@ pub enum Error {
         folder: PathBuf,
         format: &'static str,
     },
+    #[error(
+        "{0} names Parquet files of its folder, so it may be a log that says which of them count; \
+         save the table's rows as plain Parquet, or move it away if all of them count"
+    )]
+    UnknownLog(PathBuf),
+    #[error(
+        "the `_committed_` files beside {0} show that it is no part of its table; name the folder"
+    )]
+    Uncommitted(PathBuf),
+    #[error("{file} is missing, although {log} lists it as a part of the table")]
+    MissingPart { file: PathBuf, log: PathBuf },
     #[error(
         "a .psv file's name is its patient's id, and this one is named like a copy of another; \
          rename it, or move it away"

@@ -7,6 +7,7 @@
 mod batch;
 mod census;
 mod column;
+mod commit_logs;
 mod day;
 mod delimited;
 mod encounter;

@@ -6,6 +6,7 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
+use crate::commit_logs::{Markers, job_of, refuse_table_with_log, refuse_unknown_logs};
 use crate::files::Kind;
 use crate::headings::plain;
 use crate::partition::partitions;
@@ -38,11 +39,19 @@ impl Listing {
                     break;
                 }
             }
+            if !is_folder
+                && job_of(&whole_path).is_some()
+                && let Some(folder) = whole_path.parent()
+                && Markers::of(folder)?.disown(&whole_path)
+            {
+                return Err(Error::Uncommitted(path.into()));
+            }
         }
         match is_folder {
             true => listing.add_folder(path)?,
             false => listing.files.push(path.to_owned()),
         }
+        refuse_unknown_logs(&listing.files, &listing.others)?;
         listing.files.sort();
         listing.others.sort();
         Ok(listing)
@@ -50,9 +59,10 @@ impl Listing {
 
     fn add_folder(&mut self, folder: &Path) -> Result<(), Error> {
         refuse_table_with_log(folder)?;
+        let markers = Markers::of(folder)?;
         for entry in folder.read_dir()? {
             let path = entry?.path();
-            if is_kept_by_a_program(&path) {
+            if is_kept_by_a_program(&path) || markers.disown(&path) {
                 self.others.push(path);
             // A link that leads nowhere is an error, since it may be to a disk that is not mounted.
             } else if path.metadata()?.is_dir() {
@@ -88,7 +98,7 @@ pub fn stem(path: &Path) -> Option<&str> {
     }
 }
 
-fn name(path: &Path) -> &[u8] {
+pub(crate) fn name(path: &Path) -> &[u8] {
     path.file_name().unwrap_or_default().as_encoded_bytes()
 }
 
@@ -101,31 +111,6 @@ fn is_kept_by_a_program(path: &Path) -> bool {
         b"_metadata" | b"_common_metadata" => true,
         _ => false,
     }
-}
-
-/// Some tables keep deleted and replaced rows in their files, and only a log says which still count.
-fn refuse_table_with_log(folder: &Path) -> Result<(), Error> {
-    const LOGS: [(&str, &str); 3] = [
-        ("_delta_log", "Delta"),
-        (".hoodie", "Hudi"),
-        ("_spark_metadata", "Spark streaming"),
-    ];
-    let is_iceberg = || {
-        let mut entries = folder
-            .join("metadata")
-            .read_dir()
-            .into_iter()
-            .flatten()
-            .flatten();
-        entries.any(|entry| name(&entry.path()).ends_with(b".metadata.json"))
-    };
-    let format = match LOGS.iter().find(|(log, _)| folder.join(log).exists()) {
-        Some((_, format)) => format,
-        None if is_iceberg() => "Iceberg",
-        None => return Ok(()),
-    };
-    let folder = folder.into();
-    Err(Error::TableWithLog { folder, format })
 }
 
 /// Whether `path` looks like records in a form that is not read, such as `icu.zip` or `icu.txt`.

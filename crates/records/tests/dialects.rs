@@ -267,6 +267,52 @@ fn no_part_of_a_table_that_keeps_deleted_rows_is_read() {
 }
 
 #[test]
+fn only_the_files_that_databricks_has_committed_are_read() {
+    let [old, new, failed, unmarked] =
+        [1, 2, 3, 4].map(|job| format!("part-0-tid-{job}-a.parquet"));
+    let first = format!(r#"{{"added": ["{old}"], "removed": []}}"#);
+    let second = format!(r#"{{"added": ["{new}"], "removed": ["{old}"]}}"#);
+    let mut files = vec![
+        ("_committed_1", &*first),
+        ("_committed_2", &*second),
+        ("_started_3", ""),
+    ];
+    files.extend([&old, &new, &failed, &unmarked].map(|name| (name.as_str(), "")));
+    let table = folder(&files);
+    let path = |name: &str| table.path().join(name);
+    assert_eq!(
+        Listing::of(table.path()).unwrap().files,
+        [path(&new), path(&unmarked)]
+    );
+    for name in [&old, &failed] {
+        check_refusal(read(path(name)), "no part of its table");
+    }
+    std::fs::remove_file(path(&new)).unwrap();
+    check_refusal(read(table.path()), "is missing, although");
+}
+
+#[test]
+fn a_log_of_an_unknown_kind_refuses_its_folder() {
+    let both = "s3://icu/a.parquet s3://icu/b.parquet";
+    let with_note = |note| folder(&[("a.parquet", ""), ("ward=1/b.parquet", ""), note]);
+    for log in [
+        ("_versions/1.json", both),
+        ("_commits", both),
+        ("manifest", r#"["s3://icu/a.parquet"]"#),
+    ] {
+        check_refusal(read(with_note(log).path()), "may be a log");
+    }
+    for note in [
+        ("manifest", both),
+        ("_SUCCESS", both),
+        ("_schema.json", "{}"),
+        ("load.py", "a.parquet"),
+    ] {
+        assert_eq!(Listing::of(with_note(note).path()).unwrap().files.len(), 2);
+    }
+}
+
+#[test]
 fn columns_are_found_by_their_headings() {
     let rows = read_columns(
         &b";Onset;Patient ID\n0; noon ;p1\n"[..],

@@ -7,3 +7,4 @@ mod prefetches;
 mod series;
 mod stays;
 mod support;
+mod unreadable;

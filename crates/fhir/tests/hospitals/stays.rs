@@ -209,8 +209,10 @@ fn lactate(hours: f64, changes: Value) -> Value {
 #[test]
 fn a_result_joins_the_stay_if_it_is_filed_under_the_admission_a_part_of_the_stay_or_nothing() {
     let stay = encounter(json!({"partOf": to("Encounter/admission")}));
-    let procedure = encounter(json!({"id": "procedure", "partOf": to("Encounter/e")}));
-    let by_number = json!({"identifier": {"system": "urn:visit", "value": "7"}});
+    let number = json!({"system": "urn:visit", "value": "7"});
+    let procedure =
+        encounter(json!({"id": "procedure", "identifier": [number], "partOf": to("Encounter/e")}));
+    let by_number = json!({"identifier": number});
     let references = [
         "Encounter/admission",
         "urn:uuid:admission",

@@ -9,6 +9,7 @@ use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
 use parquet::data_type::{ByteArray, DataType};
 use parquet::errors::{ParquetError, Result};
 use parquet::schema::types::ColumnDescriptor;
+use uuid::Uuid;
 
 use crate::day::SECONDS_A_DAY;
 
@@ -16,6 +17,7 @@ use crate::day::SECONDS_A_DAY;
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Meaning {
     Text,
+    Uuid,
     Number,
     Unsigned,
     Half,
@@ -45,6 +47,7 @@ impl Meaning {
             },
             (_, C::UINT_8 | C::UINT_16 | C::UINT_32 | C::UINT_64, _) => Self::Unsigned,
             (_, C::INT_8 | C::INT_16 | C::INT_32 | C::INT_64, _) => Self::Number,
+            (_, _, Some(LogicalType::Uuid)) => Self::Uuid,
             (_, _, Some(LogicalType::Float16)) => Self::Half,
             (_, C::DATE, _) => Self::Time { units_a_day: 1 },
             (_, C::TIMESTAMP_MILLIS, _) => Self::timestamp(&TimeUnit::MILLIS),
@@ -78,7 +81,7 @@ pub(super) enum Cell {
     Other,
 }
 
-/// Reads exactly `count` cells. In a column of ids, an integer becomes its digits.
+/// Reads exactly `count` cells. In a column of ids, an integer or a UUID becomes its usual text.
 pub(super) fn read(
     reader: &mut ColumnReader,
     meaning: Meaning,
@@ -96,6 +99,7 @@ pub(super) fn read(
     };
     let bytes = |value: ByteArray| match (meaning, value.data()) {
         (Meaning::Text, _) => Cell::Text(value),
+        (Meaning::Uuid, bytes) if is_id => Uuid::from_slice(bytes).map_or(Cell::Other, digits),
         (Meaning::Half, &[low, high]) => Cell::Number(half::f16::from_le_bytes([low, high]).into()),
         (Meaning::Decimal { scale }, [first, rest @ ..]) if rest.len() < size_of::<i128>() => {
             let unscaled = rest.iter().fold(i128::from(*first as i8), |sum, &byte| {

@@ -8,7 +8,7 @@ use parquet::file::reader::{ChunkReader, FileReader, SerializedFileReader};
 
 use super::cells::{self, Cell, Meaning};
 use super::durations::durations;
-use crate::header::{Field, resolve};
+use crate::header::{Field, is_header, resolve};
 use crate::partition::Given;
 use crate::{
     Column, Columns, Day, Error, Fault, Labels, NotAnId, ROWS_MAX, Record, Row, Schema,
@@ -123,6 +123,9 @@ fn columns_of(
     let stored = file.metadata().file_metadata().schema_descr();
     let fields = stored.root_schema().get_fields();
     let names = Vec::from_iter(fields.iter().map(|field| field.name()));
+    if !is_header(&names, schema) {
+        return Err(Error::OtherColumns);
+    }
     let durations = durations(file.metadata().file_metadata());
     let mut columns = Vec::new();
     for (at, field) in resolve(&names, given, schema)?.into_iter().enumerate() {
