@@ -45,7 +45,7 @@ pub struct Statement {
     /// Whether the site had nothing left to train, purge or publish. A site that denies it can
     /// delay a verdict, and never make a check pass.
     pub settled: bool,
-    /// Whether the site lists an audit's workers in the ledger. One of release d5d8d780 does not.
+    /// Whether the site lists an audit's workers in the ledger. Stored reports of release d5d8d780 lack this.
     #[serde(default)]
     pub lists_runs: bool,
     /// Whether it also has the checkpoints of a layout that has not taken over. A site that claims this

@@ -111,21 +111,6 @@ fn a_hospital_cannot_propose_its_own_removal() {
     assert!(matches!(reply, Some(Reply::Forbidden(why)) if why.contains("removed by another")));
 }
 
-/// An expected failure. Such a site does not say which decisions it has checked its approval against.
-#[test]
-#[should_panic(expected = "BUG")]
-fn an_approval_of_the_previous_release_is_not_taken_after_another_decision() {
-    let mut script = Script::founded(3);
-    let (plan, _) = script.propose(1, training(1));
-    let (newcomer, _) = script.propose(2, invitation(100));
-    assert_eq!(script.approve(1, newcomer), Some(Reply::Done));
-    let is_taken = script.approve(3, plan) == Some(Reply::Done);
-    assert!(
-        !is_taken,
-        "BUG: nobody has checked the plan with the newcomer"
-    );
-}
-
 #[test]
 fn an_approval_that_rests_on_the_decisions_so_far_is_not_taken_after_another() {
     let mut script = Script::founded(3);

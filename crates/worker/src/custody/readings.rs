@@ -56,6 +56,7 @@ pub struct Reading {
     _lock: File,
     _anchor: File,
     _in_memory: Option<MemoryLock>,
+    /// False if the records are those of a copy, for which no running site answers.
     site_lists_runs: bool,
     is_listing_overdue: AtomicBool,
 }
@@ -400,20 +401,6 @@ mod tests {
 
     fn watch(folder: &Path) -> Readings {
         Readings::new(folder, folder, &folder.join("witness"))
-    }
-
-    /// An expected failure. Such a site lists no run, so the audit does not wait for that.
-    #[test]
-    #[should_panic(expected = "BUG")]
-    fn a_run_waits_to_be_listed_at_a_site_of_the_previous_release() {
-        let (data, stop) = (tempfile::tempdir().unwrap(), Stop::default());
-        let folder = data.path();
-        fs::write(folder.join(ANCHOR), []).unwrap();
-        let reading = Reading::begin(folder, folder, &folder.join("witness"), false).unwrap();
-        let run = Whereabouts::from_name("1_command_host_machine_boot_space").unwrap();
-        stop.request();
-        let goes_on = reading.await_listing(&run, &stop).is_ok();
-        assert!(!goes_on, "BUG: an unlisted worker is sent records");
     }
 
     #[test]

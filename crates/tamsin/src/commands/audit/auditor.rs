@@ -147,7 +147,11 @@ impl Auditor<'_> {
             false => self.choice.shards(&plan)?,
         };
         let settings = tamsin_site::engine_settings(self.config);
-        let counting = self.begin_reading(statement.lists_runs)?;
+        anyhow::ensure!(
+            statement.lists_runs,
+            "this site runs a release that would lose track of an audit's workers; upgrade it first"
+        );
+        let counting = self.begin_reading(true)?;
         let rows_held = Inspection::read(&settings, plan.clone(), &[])?.rows;
         let found_by_site = self.challenge(false).await?.readings;
         let is_of_a_copy = found_by_site.is_some_and(|names| counting.is_of_a_copy(&names));
@@ -294,7 +298,7 @@ impl Auditor<'_> {
     ) -> Result<(Reading, Standing)> {
         let before = self.challenge(true).await?;
         // It comes before all that is read, and so is dropped after it.
-        let under_way = self.begin_reading(before.lists_runs && !is_of_a_copy)?;
+        let under_way = self.begin_reading(!is_of_a_copy)?;
         let settings = tamsin_site::engine_settings(self.config);
         let inspection = Inspection::read(&settings, plan.clone(), shards);
         let survey = Survey::of(&settings).context("cannot list the site's folders");
