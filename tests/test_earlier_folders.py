@@ -90,8 +90,8 @@ def test_earlier_releases_would_refuse_each_folder_that_this_one_has_written(net
     send(net.start(), "whole,kept,2,82,0\n")
     for folder, key in zip(folders, keys, strict=True):
         assert any(not mark.name.endswith(key) for mark in folder.glob("written-by-*"))
-    newer = [file.name for file in net.folder.glob("**/records/*") if b"TRF3" in file.read_bytes()]
-    assert newer and not any(name.startswith(("v2-", "v3-")) for name in newer)
+    newer = [file.name for file in net.folder.glob("**/records/*") if b"TRF5" in file.read_bytes()]
+    assert newer and not any(name.startswith(("v2-", "v3-", "v4-")) for name in newer)
 
 
 def test_earlier_releases_would_not_begin_an_audit_of_this_one(net: Federation) -> None:

@@ -14,7 +14,7 @@ use crate::{Error, salvage};
 
 /// Begins the name of each new segment. A release refuses a folder with a name that it does not know,
 /// so raise this with every new kind of frame, which earlier releases would wipe as damage.
-const FORMAT: u8 = 4;
+const FORMAT: u8 = 5;
 /// The earliest that was released.
 const FIRST_FORMAT: u8 = 2;
 /// Loads leave this much of a disk free: for an erasure's new checkpoints, for compaction, and for

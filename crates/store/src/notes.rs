@@ -1,6 +1,8 @@
 //! What a frame has beside the records, in each format that was ever released.
 //!
 //! ```text
+//! TRU5: all that TRF5 has, of a patient whom no load has named since a frame of the first format
+//! TRF5: the rows that were given up | all that TRF3 has | the rest of the history
 //! TRU3: all that TRG3 has, of a patient whom no load has named since a frame of the first format
 //! TRG3: the rows that were given up | all that TRF3 has
 //! TRF3: holding | ancestors | likenesses | ages | corrections | history
@@ -18,21 +20,24 @@ use crate::dates::DateNotes;
 use crate::history::History;
 use crate::likeness::Likeness;
 
-/// Begins every frame that this release makes, unless one of the next two does.
-pub(crate) const MAGIC: [u8; 4] = *b"TRF3";
-const GIVEN_UP_MAGIC: [u8; 4] = *b"TRG3";
-const UNEXPLAINED_MAGIC: [u8; 4] = *b"TRU3";
+/// Begins every frame that this release makes, unless the next one does.
+pub(crate) const MAGIC: [u8; 4] = *b"TRF5";
+const UNEXPLAINED_MAGIC: [u8; 4] = *b"TRU5";
+const THIRD_MAGIC: [u8; 4] = *b"TRF3";
+const THIRD_GIVEN_UP_MAGIC: [u8; 4] = *b"TRG3";
+const THIRD_UNEXPLAINED_MAGIC: [u8; 4] = *b"TRU3";
 const SECOND_MAGIC: [u8; 4] = *b"TRF2";
 const FIRST_MAGIC: [u8; 4] = *b"TRF1";
 
 /// Whether a frame of any format can begin so.
 pub(crate) fn is_magic(bytes: &[u8]) -> bool {
-    bytes == MAGIC || bytes == GIVEN_UP_MAGIC || bytes == SECOND_MAGIC || is_unexplained(bytes)
+    let explained = [MAGIC, THIRD_MAGIC, THIRD_GIVEN_UP_MAGIC, SECOND_MAGIC];
+    explained.iter().any(|magic| magic == bytes) || is_unexplained(bytes)
 }
 
 /// See [`History::is_unexplained`].
 pub(crate) fn is_unexplained(magic: &[u8]) -> bool {
-    magic == FIRST_MAGIC || magic == UNEXPLAINED_MAGIC
+    magic == FIRST_MAGIC || magic == THIRD_UNEXPLAINED_MAGIC || magic == UNEXPLAINED_MAGIC
 }
 
 pub(crate) struct Notes {
@@ -66,32 +71,27 @@ impl Notes {
             &history.padded_keys,
             &history.aliases,
         );
-        let notes = (for_index, corrections, history, newer_fields);
-        let magic = match given_up {
-            _ if history.is_unexplained => UNEXPLAINED_MAGIC,
-            Some(_) => GIVEN_UP_MAGIC,
-            None => MAGIC,
+        let newest_fields = (&history.unordered_rows,);
+        let given_up = given_up.map(Chart::encode).unwrap_or_default();
+        let notes = (for_index, corrections, history, newer_fields, newest_fields);
+        let magic = match history.is_unexplained {
+            true => UNEXPLAINED_MAGIC,
+            false => MAGIC,
         };
-        let bytes = match magic {
-            MAGIC => postcard::to_stdvec(&notes),
-            _ => postcard::to_stdvec(&(given_up.map(Chart::encode).unwrap_or_default(), notes)),
-        };
-        // Hardly any frame has these, so the others end without them.
-        let bytes = bytes.and_then(|bytes| match history.unordered_rows.is_empty() {
-            true => Ok(bytes),
-            false => postcard::to_extend(&history.unordered_rows, bytes),
-        });
+        let bytes = postcard::to_stdvec(&(given_up, notes));
         (magic, bytes.expect("notes are plain data"))
     }
 
     /// Takes the rows that were given up off the front of `bytes`, and names the format of the rest.
     pub fn take_given_up(magic: [u8; 4], bytes: &mut &[u8]) -> Option<(Chart, [u8; 4])> {
-        if magic != GIVEN_UP_MAGIC && magic != UNEXPLAINED_MAGIC {
-            return Some((Chart::default(), magic));
-        }
+        let format = match magic {
+            MAGIC | UNEXPLAINED_MAGIC => MAGIC,
+            THIRD_GIVEN_UP_MAGIC | THIRD_UNEXPLAINED_MAGIC => THIRD_MAGIC,
+            _ => return Some((Chart::default(), magic)),
+        };
         let rows;
         (rows, *bytes) = postcard::take_from_bytes(bytes).ok()?;
-        Some((Chart::decode(rows)?, MAGIC))
+        Some((Chart::decode(rows)?, format))
     }
 
     /// Takes what the index needs off the front of `bytes`: the holding with its ancestors, the
@@ -115,7 +115,7 @@ impl Notes {
         Self::take_for_index(magic, &mut bytes)?;
         let (corrections, mut rest) = postcard::take_from_bytes(bytes)?;
         let mut history = History::default();
-        if magic == MAGIC {
+        if magic == MAGIC || magic == THIRD_MAGIC {
             (history, rest) = postcard::take_from_bytes(rest)?;
             (
                 (
@@ -131,7 +131,9 @@ impl Notes {
                 ),
                 rest,
             ) = postcard::take_from_bytes(rest)?;
-            if !rest.is_empty() {
+            if magic == MAGIC {
+                (history.unordered_rows,) = postcard::from_bytes(rest)?;
+            } else if !rest.is_empty() {
                 history.unordered_rows = postcard::from_bytes(rest)?;
             }
         } else if magic == SECOND_MAGIC {
@@ -144,7 +146,7 @@ impl Notes {
         } else if !rest.is_empty() {
             (history.versions, history.visits) = postcard::from_bytes(rest)?;
         }
-        history.may_have_padding |= magic != MAGIC;
+        history.may_have_padding |= magic == FIRST_MAGIC || magic == SECOND_MAGIC;
         Ok(Self {
             corrections,
             history,

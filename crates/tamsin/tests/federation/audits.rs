@@ -291,7 +291,7 @@ async fn records_are_caught_in_a_superseded_frame_in_padding_and_in_a_second_lab
         |bytes: &[u8], at: usize| u32::from_le_bytes(*bytes[at..].first_chunk().unwrap()) as usize;
     let starts = (0..segment.len()).step_by(16);
     let padding = starts
-        .filter(|&start| segment[start..].starts_with(b"TRF3"))
+        .filter(|&start| segment[start..].starts_with(b"TRF5"))
         .map(|start| start + 72 + number_at(&segment, start + 4) + number_at(&segment, start + 52))
         .find(|end| end % 16 != 0)
         .unwrap();
