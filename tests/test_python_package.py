@@ -110,3 +110,14 @@ def test_a_frame_that_goes_in_pieces_is_judged_as_one(federation, monkeypatch, c
         site.load(convert({"patient_id": "b", **STAY, "SepsisLabel": [0, 0, 2]}))
     assert refusal.value.__notes__ == ["Nothing was loaded."]
     assert site.placements(["b"]) == [None]
+
+
+def test_a_worker_has_files_in_memory_under_a_python_that_was_built_without_them() -> None:
+    program = """if True:
+        import io, os
+        vars(os).pop("memfd_create", None)
+        from tamsin.worker import Replies
+        owed = Replies(io.BytesIO()).owed
+        assert os.readlink(f"/proc/self/fd/{owed}").startswith("/memfd:owed") and not os.get_inheritable(owed)
+    """
+    subprocess.run([sys.executable, "-c", program], check=True)

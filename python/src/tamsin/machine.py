@@ -9,6 +9,7 @@ import resource
 from pathlib import Path
 
 _PIDFD_OPEN = 434
+_MFD_CLOEXEC = 1
 _PR_SET_DUMPABLE = 4
 
 
@@ -58,6 +59,15 @@ def prctl(option: int, value: int) -> None:
 def open_process(process: int) -> int:
     """A pidfd. Not every build of Python has `os.pidfd_open`."""
     return call("syscall", _PIDFD_OPEN, process, 0)
+
+
+def _memfd_create(name: str) -> int:
+    return call("memfd_create", name.encode(), _MFD_CLOEXEC)
+
+
+# conda-forge's Python lacks this function. It is supplied here, because a change to the modules that call it would
+# change every learner's fingerprint.
+vars(os).setdefault("memfd_create", _memfd_create)
 
 
 def keep_memory_private() -> None:
