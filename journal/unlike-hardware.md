@@ -29,3 +29,4 @@ divide its sums by the size of the caches, which a kind does not name.
 
 Not yet shown. No GPU was to be had, so `tamsin learner check` has run only with pretended ones. That it passes the GRU on a real one, and catches
 kernels that are not deterministic, remains to be seen. We asked for one again when shards came to use several cores, twice within an hour, and got none.
+A later request got none either. `scripts/check-learner-at-site.py` is ready for one: it trains a learner through a site, erases and audits. With the transformer of the tests it passed on a processor.
