@@ -1,5 +1,7 @@
 """Checks of a running federation with tools that we did not write: a browser, FHIR models, a webhook verifier."""
 
+import subprocess
+
 import pytest
 from federation import Federation, port_claims, release_ports
 
@@ -35,3 +37,21 @@ def strings(tmp_path, monkeypatch):
     for name in ("STRINGS", "TAMSIN_WRITABLE"):
         monkeypatch.setenv(name, str(tmp_path / "strings"))
     return tmp_path / "strings"
+
+
+@pytest.fixture
+def mount():
+    """Mounts a small disk, or binds a folder, until the test ends."""
+    points = []
+
+    def mount(point, folder=None):
+        point.mkdir(exist_ok=True)
+        what = ["--bind", folder] if folder else ["-t", "tmpfs", "-o", "size=64m,mode=700", "small-disk"]
+        if subprocess.run(["mount", *what, point], capture_output=True, check=False).returncode != 0:
+            pytest.skip("needs the right to mount a file system")
+        points.append(point)
+        return point
+
+    yield mount
+    for point in points:
+        subprocess.run(["umount", "--lazy", point], capture_output=True, check=False)

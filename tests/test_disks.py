@@ -1,35 +1,16 @@
-"""A site whose disks fill up, are not mounted, or are restored as the runbook says."""
+"""A site whose disks fill up, are not mounted, or go back in time."""
 
 import os
 import re
 import shutil
 import sqlite3
 import subprocess
-import tarfile
 import zlib
 from contextlib import closing
 from pathlib import Path
 
 import pytest
-from federation import ROOT, eventually, tamsin
-
-
-@pytest.fixture
-def mount():
-    """Mounts a small disk, or binds a folder, until the test ends."""
-    points = []
-
-    def mount(point, folder=None):
-        point.mkdir(exist_ok=True)
-        what = ["--bind", folder] if folder else ["-t", "tmpfs", "-o", "size=64m,mode=700", "small-disk"]
-        if subprocess.run(["mount", *what, point], capture_output=True, check=False).returncode != 0:
-            pytest.skip("needs the right to mount a file system")
-        points.append(point)
-        return point
-
-    yield mount
-    for point in points:
-        subprocess.run(["umount", "--lazy", point], capture_output=True, check=False)
+from federation import eventually, tamsin
 
 
 def fill(disk):
@@ -47,227 +28,12 @@ def status(net):
     return net.call("site-1", "/v1/status").json()
 
 
-class Runbook:
-    """Runs the commands under "Back up and restore". The test stands in for systemd."""
-
-    def __init__(self, net, home):
-        text = (ROOT / "docs/guides/runbooks.md").read_text()
-        section = re.search(r"## Back up and restore\n(.*?)\n## ", text, re.DOTALL)[1]
-        self.back_up, self.restore = re.findall(r"```sh\n(.*?)```", section, re.DOTALL)
-        self.net, self.home = net, home
-        home.mkdir()
-
-    def follow(self, block, systemctl="systemctl() { :; }", **variables):
-        if "site-1" in self.net.processes:
-            self.net.kill("site-1")
-        script = systemctl + "\n" + block.replace("/var/lib/tamsin", str(self.net.folder))
-        variables |= {"NODE": "site-1", "PATH": os.environ["PATH"]}
-        done = subprocess.run(["bash", "-c", script], cwd=self.home, env=variables, umask=0o022, check=False)
-        self.net.start("site-1")
-        return done.returncode
-
-
 def ask(net, reference):
     net.persist("site-1", "/v1/erasures", json={"patient_ids": [f"of-{reference}"], "reference": reference})
 
 
 def references(net):
     return set(re.findall(r"DSR-\d", tamsin("trail", net.folder / "site-1")))
-
-
-@pytest.mark.parametrize("kept", ["all", "trail"])
-def test_a_restore_joins_the_old_trail_with_the_new(federation, tmp_path, kept):
-    net = federation(1, "--lease", "1s")
-    set_mirror(net, tmp_path / "mirror")  # or else the ledger would give the trail back
-    net.start()
-    runbook = Runbook(net, tmp_path / "backups")
-    ask(net, "DSR-1")
-    assert runbook.follow(runbook.back_up) == 0
-    if kept == "trail":
-        next(runbook.home.glob("*data.tar")).unlink()
-
-    net.kill("site-1")
-    shutil.rmtree(net.folder / "site-1/data")
-    shutil.rmtree(tmp_path / "mirror")
-    net.start("site-1")
-    ask(net, "DSR-2")
-    net.kill("site-1")
-    shutil.rmtree(tmp_path / "mirror")
-    assert runbook.follow(runbook.restore) == 0
-    assert references(net) == {"DSR-1", "DSR-2"}
-    assert not any(path.stat().st_mode & 0o077 for path in runbook.home.iterdir())
-
-
-def test_a_restore_fills_a_mount_point_and_a_bad_backup_deletes_nothing(federation, tmp_path, mount):
-    net = federation(1, "--lease", "1s")
-    mount(net.folder / "site-1/data")
-    net.start().load("site-1", ["a", "b"])
-    runbook = Runbook(net, tmp_path / "backups")
-    assert runbook.follow(runbook.back_up) == 0
-    assert runbook.follow(runbook.restore) == 0
-    assert status(net)["records"] == 16
-
-    backup = next(runbook.home.glob("*data.tar"))
-    os.truncate(backup, 700)
-    assert runbook.follow(runbook.restore) != 0
-    assert status(net)["records"] == 16
-
-
-def test_a_restore_takes_no_backup_of_a_trail_for_one_of_the_records(federation, tmp_path):
-    net = federation(1, "--lease", "1s")
-    net.start().load("site-1", ["a", "b"])
-    runbook = Runbook(net, tmp_path / "backups")
-    assert runbook.follow(runbook.back_up) == 0
-    net.load("site-1", ["c"])
-    assert runbook.follow(runbook.restore, BACKUP=next(runbook.home.glob("*trail.tar")).name) != 0
-    assert status(net)["records"] == 24
-    assert runbook.follow(runbook.restore, BACKUP="") == 0
-    assert status(net)["records"] == 24
-
-
-def test_a_restore_keeps_the_reports_of_later_audits(federation, tmp_path) -> None:
-    net = federation(1, "--lease", "1s").start()
-    runbook = Runbook(net, tmp_path / "backups")
-    assert runbook.follow(runbook.back_up) == 0
-    report = net.folder / "site-1/data/audits/later.json"
-    report.parent.mkdir(exist_ok=True)
-    report.write_text("{}")
-    assert runbook.follow(runbook.restore) == 0
-    assert report.exists()
-
-
-def test_a_restore_refuses_the_backups_of_a_namesake_in_another_federation(federation, tmp_path) -> None:
-    runbook = Runbook(federation(1, "--lease", "1s").start(), tmp_path / "backups")
-    assert runbook.follow(runbook.back_up) == 0
-    runbook.net = net = federation(1, "--lease", "1s").start()
-    net.load("site-1", ["a", "b"])
-    assert runbook.follow(runbook.restore, BACKUP="") != 0
-    assert runbook.follow(runbook.restore) != 0
-    assert status(net)["records"] == 16
-
-
-def test_a_restore_takes_no_trail_of_another_hospital(federation, tmp_path):
-    net = federation(2, "--lease", "1s").start()
-    net.persist("site-2", "/v1/erasures", json={"patient_ids": ["a"], "reference": "DSR-2"})
-    net.kill("site-2")
-    runbook = Runbook(net, tmp_path / "backups")
-    assert runbook.follow(runbook.back_up.replace("$NODE", "site-2")) == 0
-    assert runbook.follow(runbook.restore, BACKUP="", TRAILS=next(runbook.home.glob("*trail.tar")).name) != 0
-    assert references(net) == set()
-
-
-def copy_backup(backup, day, size):
-    """A copy as if from that day of the year 2000, padded to `size` by a file that the site ignores."""
-    copy = backup.with_name(f"site-1-2000{day:04}-trail.tar")
-    shutil.copy(backup, copy)
-    with tarfile.open(copy, "a") as archive, open("/dev/zero", "rb") as zeros:
-        padding = tarfile.TarInfo("data/office/padding")
-        padding.size = size
-        archive.addfile(padding, zeros)
-    checksum = subprocess.check_output(["sha256sum", copy.name], cwd=copy.parent)
-    copy.with_suffix(".tar.sha256").write_bytes(checksum)
-
-
-def test_a_restore_needs_no_room_for_every_daily_trail_and_checks_the_room_first(federation, tmp_path, mount):
-    net = federation(1, "--lease", "1s")
-    set_mirror(net, tmp_path / "mirror")  # or else the ledger would give the trail back
-    data = mount(net.folder / "site-1/data")
-    net.start().load("site-1", ["a", "b"])
-    runbook = Runbook(net, tmp_path / "backups")
-
-    def back_up_days(days, size):
-        assert runbook.follow(runbook.back_up) == 0
-        backup = max(runbook.home.glob("*trail.tar"))
-        for day in days:
-            copy_backup(backup, day, size)
-        backup.unlink()
-        for whole in runbook.home.glob("*data.tar"):
-            whole.unlink()
-
-    def lose_the_trail():
-        net.kill("site-1")
-        for disk in (data, tmp_path / "mirror"):
-            shutil.rmtree(disk / "office")
-        net.start("site-1")
-
-    ask(net, "DSR-1")
-    back_up_days(range(40), 2 << 20)
-    lose_the_trail()
-    ask(net, "DSR-2")
-    back_up_days(range(40, 50), 0)
-    lose_the_trail()
-    assert runbook.follow(runbook.restore) == 0
-    assert references(net) == {"DSR-1", "DSR-2"}
-
-    assert runbook.follow(runbook.back_up) == 0
-    net.load("site-1", ["c"])
-    copy_backup(max(runbook.home.glob("*trail.tar")), 50, 64 << 20)
-    assert runbook.follow(runbook.restore) != 0
-    assert status(net)["records"] == 24
-
-
-@pytest.mark.parametrize("layout", ["linked data", "linked records", "mounted records"])
-def test_a_restore_costs_no_records_that_lie_on_another_disk(federation, tmp_path, mount, layout):
-    net = federation(1, "--lease", "1s")
-    folder = net.folder / ("site-1/data" if layout == "linked data" else "site-1/data/records")
-    folder.parent.mkdir(exist_ok=True)
-    if layout == "mounted records":
-        mount(folder)
-    else:
-        (tmp_path / "other-disk").mkdir()
-        folder.symlink_to(tmp_path / "other-disk")
-    net.start().load("site-1", ["a", "b"])
-    runbook = Runbook(net, tmp_path / "backups")
-    runbook.follow(runbook.back_up)
-    is_restored = runbook.follow(runbook.restore) == 0
-    assert status(net)["records"] == 16
-    assert is_restored == (layout == "linked data")
-
-
-@pytest.mark.parametrize("was_running", [True, False])
-def test_a_backup_starts_only_a_node_that_was_running(federation, tmp_path, was_running):
-    runbook = Runbook(federation(1, "--lease", "1s").start(), tmp_path / "backups")
-    systemctl = (
-        f"systemctl() {{ echo $1 >> {tmp_path}/calls; [ $1 != is-active ] || {str(was_running).lower()}; }}"
-    )
-    assert runbook.follow(runbook.back_up, systemctl) == 0
-    assert ("start" in (tmp_path / "calls").read_text().split()) == was_running
-
-
-def backed_up_keys(net, home):
-    """The files in the runbook's backup of the keys, by name."""
-    runbook = Runbook(net, home)
-    assert runbook.follow(runbook.back_up) == 0
-    with tarfile.open(next(home.glob("*keys.tar"))) as archive:
-        return {entry.name: archive.extractfile(entry).read() for entry in archive if entry.isfile()}
-
-
-@pytest.mark.parametrize("linked", ["site-1", "site-1/identity.key"])
-def test_the_backup_of_the_keys_follows_a_link(federation, tmp_path, linked):
-    net = federation(1, "--lease", "1s")
-    (net.folder / linked).rename(tmp_path / "elsewhere")
-    (net.folder / linked).symlink_to(tmp_path / "elsewhere")
-    files = backed_up_keys(net.start(), tmp_path / "backups")
-    assert files["site-1/identity.key"] == (net.folder / "site-1/identity.key").read_bytes()
-
-
-def test_a_link_that_leads_nowhere_fails_only_the_backup_of_the_keys(federation, tmp_path):
-    net = federation(1, "--lease", "1s").start()
-    (net.folder / "site-1/dead-disk").symlink_to(tmp_path / "nowhere")
-    runbook = Runbook(net, tmp_path / "backups")
-    assert runbook.follow(runbook.back_up) != 0
-    assert [path.name.rpartition("-")[2] for path in sorted(runbook.home.glob("*.tar"))] == [
-        "data.tar",
-        "trail.tar",
-    ]
-
-
-def test_the_backup_of_the_keys_has_nothing_of_a_mirror_in_the_nodes_folder(federation, tmp_path):
-    net = federation(1, "--lease", "1s")
-    set_mirror(net, "second-disk")
-    net.start().load("site-1", ["a", "b"])
-    folders = {Path(name).parent for name in backed_up_keys(net, tmp_path / "backups")}
-    assert folders == {Path("site-1")}
 
 
 def test_a_site_without_a_mirror_keeps_a_reference_when_it_loses_its_disk(federation):

@@ -5,6 +5,7 @@
 //! on each next entry through etcd.
 
 mod archive;
+pub mod backup;
 mod checked;
 mod embedded;
 mod error;

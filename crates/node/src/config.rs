@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::thread::available_parallelism;
 use std::time::Duration;
 
-use ed25519_dalek::SigningKey;
+use ed25519_dalek::{SigningKey, VerifyingKey};
 use rustls::ServerConfig;
 use sha2::{Digest as _, Sha256};
 use tamsin_ledger::{Backend, WitnessFile};
@@ -45,6 +45,52 @@ impl Node {
                 folder.display()
             )))
         }
+    }
+
+    /// As in `site-1` or `hub-2`.
+    pub fn name(&self) -> String {
+        match self {
+            Self::Site(site) => site.id.to_string(),
+            Self::Hub(hub) => format!("hub-{}", hub.index),
+        }
+    }
+
+    /// Its public key.
+    pub fn identity(&self) -> VerifyingKey {
+        match self {
+            Self::Site(site) => site.signing_key.verifying_key(),
+            Self::Hub(hub) => hub.signing_key.verifying_key(),
+        }
+    }
+
+    /// The federation's founding keys.
+    pub fn trust(&self) -> &Trust {
+        match self {
+            Self::Site(site) => &site.trust,
+            Self::Hub(hub) => &hub.trust,
+        }
+    }
+
+    /// Its data folder, and its mirror if it has one.
+    pub fn data_folders(&self) -> (&Path, Option<&Path>) {
+        match self {
+            Self::Site(site) => (&site.data_dir, site.mirror.as_deref()),
+            Self::Hub(hub) => (&hub.data_dir, None),
+        }
+    }
+
+    /// Refuses to go on if the disk of its data is not mounted. Writes nothing.
+    pub fn check_disks(&self) -> Result<(), Error> {
+        let (data_dir, _) = self.data_folders();
+        mounts::check(data_dir.parent().unwrap_or(data_dir), None)
+    }
+
+    /// The same, and refuses data that is half restored, or that another node or a later release wrote.
+    pub fn check_data(&self) -> Result<(), Error> {
+        let (data_dir, _) = self.data_folders();
+        self.check_disks()?;
+        owner::check(data_dir, &self.identity())?;
+        owner::require_no_restore(data_dir)
     }
 }
 

@@ -13,12 +13,15 @@ pub use tamsin_founding::files::{DIRECTORY, FORMAT};
 use crate::Error;
 use crate::error::require;
 
+/// A site's settings.
 pub const SITE_SETTINGS: &str = "site.toml";
+/// A hub's settings.
 pub const HUB_SETTINGS: &str = "hub.toml";
 pub const FEATURES: &str = "features.toml";
 pub const LEARNER_SETTINGS: &str = "learner.toml";
 pub const TRUST: &str = "trust.json";
 pub const CHECKSUMS: &str = "checksums.json";
+/// A node's private key.
 pub const IDENTITY_KEY: &str = "identity.key";
 pub const RECEIPT_KEY: &str = "receipt.key";
 pub const PSEUDONYM_KEY: &str = "pseudonym.key";
@@ -34,6 +37,8 @@ pub const ETCD_CA: &str = "etcd-ca.pem";
 pub const ETCD_CERTIFICATE: &str = "etcd.pem";
 pub const ETCD_KEY: &str = "etcd.key";
 pub const DATA: &str = "data";
+/// Lies in the data folder from the start of a restore to its end.
+pub const RESTORE_UNDER_WAY: &str = "restore-under-way";
 
 pub fn read(path: &Path) -> Result<String, Error> {
     fs::read_to_string(path).map_err(Error::file(path))

@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::{fmt, fs, io};
 
+use ed25519_dalek::{SigningKey, VerifyingKey};
 use tamsin_protocol::systems::SHARED;
 use tamsin_protocol::{Digest, Pseudonym, Tag};
 
@@ -87,6 +88,12 @@ pub fn read(path: &Path) -> Result<[u8; 32], Error> {
             "expected 64 hexadecimal digits; restore it from a backup",
         )
     })
+}
+
+/// The public key of the node whose `identity.key` has this text.
+pub fn identity_of(text: &str) -> Option<VerifyingKey> {
+    let secret = hex::FromHex::from_hex(text.trim()).ok()?;
+    Some(SigningKey::from_bytes(&secret).verifying_key())
 }
 
 /// The key in each file of a folder, which need not exist.

@@ -41,12 +41,16 @@ enum Kind {
 }
 
 /// Refuses to go on if the data of the node in `folder`, or its `mirror`, once had a mount that is
-/// not there now. Otherwise notes the mounts that they have.
-pub fn require_mounted(folder: &Path, mirror: Option<&Path>) -> Result<(), Error> {
+/// not there now. Writes nothing.
+pub fn check(folder: &Path, mirror: Option<&Path>) -> Result<(), Error> {
+    checked_note(folder, mirror).map(drop)
+}
+
+fn checked_note(folder: &Path, mirror: Option<&Path>) -> Result<Vec<Mount>, Error> {
     let (note, data) = (folder.join(NOTE), folder.join(DATA));
     let mirror_note = data.join(MIRROR_NOTE);
     let roots = Vec::from_iter([&*data].into_iter().chain(mirror));
-    let mut noted: Vec<Mount> = match fs::read(&note) {
+    let noted: Vec<Mount> = match fs::read(&note) {
         Ok(json) => serde_json::from_slice(&json).map_err(|error| Error::invalid(&note, error))?,
         Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
         Err(error) => return Err(Error::file(&note)(error)),
@@ -66,9 +70,16 @@ pub fn require_mounted(folder: &Path, mirror: Option<&Path>) -> Result<(), Error
             require_mount(&point, Kind::Disk, &mirror_note)?;
         }
     }
+    Ok(noted)
+}
 
-    let count = noted.len();
-    for mount in roots.iter().flat_map(|root| mounts_of(folder, root)) {
+/// Makes that [`check`], and notes the mounts that the two folders have.
+pub fn require_mounted(folder: &Path, mirror: Option<&Path>) -> Result<(), Error> {
+    let mut noted = checked_note(folder, mirror)?;
+    let (note, data) = (folder.join(NOTE), folder.join(DATA));
+    let (mirror_note, count) = (data.join(MIRROR_NOTE), noted.len());
+    let roots = [&*data].into_iter().chain(mirror);
+    for mount in roots.flat_map(|root| mounts_of(folder, root)) {
         if !noted.contains(&mount) {
             noted.push(mount);
         }

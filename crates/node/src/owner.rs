@@ -15,37 +15,71 @@ use std::path::Path;
 use ed25519_dalek::VerifyingKey;
 
 use crate::Error;
-use crate::error::require_match;
-use crate::files::IDENTITY_KEY;
+use crate::error::{require, require_match};
+use crate::files::{IDENTITY_KEY, RESTORE_UNDER_WAY};
 
-const PREFIX: &str = "written-by-";
+/// Begins the name of a mark.
+pub const PREFIX: &str = "written-by-";
 /// Comes between the key and the format. Earlier releases show it in their refusal.
 const BEFORE_FORMAT: &str = ".needs-a-release-that-reads-format-";
 /// Raise this whenever the last release would misread anything that a node now writes.
 const FORMAT: u32 = 4;
 
-/// Refuses `folder` if a node with another identity or a later release wrote it, and otherwise marks
-/// it as this one's.
-pub fn claim(folder: &Path, node: &str, identity: &VerifyingKey) -> Result<(), Error> {
-    let key = hex::encode(&identity.as_bytes()[..8]);
-    let mark = format!("{PREFIX}{node}-{key}{BEFORE_FORMAT}{FORMAT}");
-    for entry in folder.read_dir().into_iter().flatten().flatten() {
-        let name = entry.file_name();
-        let name = name.to_string_lossy();
-        let Some(found) = name.strip_prefix(PREFIX) else {
-            continue;
-        };
+/// What the name of a mark says.
+pub struct Mark<'a> {
+    owner: &'a str,
+    format: &'a str,
+}
+
+impl<'a> Mark<'a> {
+    /// Nothing if the file of this name is no mark.
+    pub fn parse(name: &'a str) -> Option<Self> {
+        let found = name.strip_prefix(PREFIX)?;
         let (owner, format) = found.split_once(BEFORE_FORMAT).unwrap_or((found, "1"));
-        // Only the key is compared, because a recovery can give a newcomer another number.
-        require_match(owner.ends_with(&key), &entry.path(), IDENTITY_KEY)?;
-        if !format.parse().is_ok_and(|format: u32| format <= FORMAT) {
-            return Err(Error::Refused(format!(
-                "{} was written by a later release of Tamsin, in format {format}, and this one \
-                 reads formats up to {FORMAT}; start the later release",
-                folder.display()
-            )));
+        Some(Self { owner, format })
+    }
+
+    /// Only the key is compared, because a recovery can give a newcomer another number.
+    pub fn is_of(&self, identity: &VerifyingKey) -> bool {
+        self.owner.ends_with(&short_key(identity))
+    }
+
+    /// Refuses the folder or the backup that has this mark, if a later release wrote it.
+    pub fn require_known_format(&self, marked: &Path) -> Result<(), Error> {
+        require(
+            self.format.parse().is_ok_and(|it: u32| it <= FORMAT),
+            format_args!(
+                "{} was written by a later release of Tamsin, in format {}, and this one reads \
+                 formats up to {FORMAT}; start the later release",
+                marked.display(),
+                self.format
+            ),
+        )
+    }
+}
+
+fn short_key(identity: &VerifyingKey) -> String {
+    hex::encode(&identity.as_bytes()[..8])
+}
+
+/// Refuses `folder` if a node with another identity or a later release wrote it.
+pub fn check(folder: &Path, identity: &VerifyingKey) -> Result<(), Error> {
+    for entry in folder.read_dir().into_iter().flatten().flatten() {
+        if let Some(mark) = Mark::parse(&entry.file_name().to_string_lossy()) {
+            require_match(mark.is_of(identity), &entry.path(), IDENTITY_KEY)?;
+            mark.require_known_format(folder)?;
         }
     }
+    Ok(())
+}
+
+/// [Checks](check) `folder`, and marks it as this node's. It also refuses one that is half restored,
+/// since the node would take what is there for all that it ever knew.
+pub fn claim(folder: &Path, node: &str, identity: &VerifyingKey) -> Result<(), Error> {
+    check(folder, identity)?;
+    require_no_restore(folder)?;
+    let key = short_key(identity);
+    let mark = format!("{PREFIX}{node}-{key}{BEFORE_FORMAT}{FORMAT}");
     let write = || {
         DirBuilder::new()
             .recursive(true)
@@ -63,6 +97,18 @@ pub fn claim(folder: &Path, node: &str, identity: &VerifyingKey) -> Result<(), E
         );
     }
     Ok(())
+}
+
+pub fn require_no_restore(folder: &Path) -> Result<(), Error> {
+    let note = folder.join(RESTORE_UNDER_WAY);
+    require(
+        !note.exists(),
+        format_args!(
+            "a restore of this node is under way or was cut short; run `tamsin restore` again, or \
+             delete {} to go without the rest of it",
+            note.display()
+        ),
+    )
 }
 
 #[cfg(test)]

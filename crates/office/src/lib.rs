@@ -6,6 +6,7 @@
 //! SQLite `database`. The `chronicle` compares the trail with the ledger, and fills in what it lacks.
 //! A site without a mirror has its second copy in the ledger, as `deposits`.
 
+pub mod backup;
 mod chronicle;
 mod database;
 mod deposits;

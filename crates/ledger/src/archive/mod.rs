@@ -39,6 +39,10 @@ const SEGMENT_BYTES: u64 = if cfg!(test) { 4 << 10 } else { 16 << 20 };
 const LOCK_PATIENCE: Duration = Duration::from_secs(2);
 const LINK_BYTES: usize = 32;
 
+/// In the ledger's folder: the folder of the segments, and the seal.
+pub(crate) const SEGMENTS: &str = "archive";
+pub(crate) const SEAL: &str = "archive.seal";
+
 /// A hash of an entry and of all before it.
 pub(crate) type Link = [u8; LINK_BYTES];
 
@@ -95,7 +99,7 @@ pub(crate) struct Archive {
 impl Archive {
     /// Opens the archive under `ledger_dir`, which stays locked until the archive is dropped.
     pub fn open(ledger_dir: &Path, role: Role) -> Result<Self, Error> {
-        let dir = ledger_dir.join("archive");
+        let dir = ledger_dir.join(SEGMENTS);
         let missing = dir
             .ancestors()
             .take_while(|folder| !folder.exists())
@@ -350,6 +354,12 @@ impl Archive {
         let (segment, offsets) = locked(&self.catalog).locate(from, to)?;
         segment.read(from, &offsets)
     }
+}
+
+/// The segments of the archive under `ledger_dir`, oldest first.
+pub(crate) fn segment_files(ledger_dir: &Path) -> Result<Vec<PathBuf>, Error> {
+    let segments = Segment::list(&ledger_dir.join(SEGMENTS))?;
+    Ok(segments.into_iter().map(|segment| segment.path).collect())
 }
 
 /// Locks the folder, allowing a moment for a ledger that was just dropped to let go of it. It

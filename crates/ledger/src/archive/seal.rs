@@ -34,7 +34,7 @@ pub(super) struct Seal {
 
 impl Seal {
     pub fn open(ledger_dir: &Path) -> Result<Self, Error> {
-        let path = ledger_dir.join("archive.seal");
+        let path = ledger_dir.join(super::SEAL);
         let file = File::options()
             .read(true)
             .write(true)

@@ -5,6 +5,7 @@
 
 mod approve;
 mod audit;
+mod backup;
 mod completions;
 mod demo;
 mod drafts;
@@ -28,6 +29,7 @@ mod proposals;
 mod recover;
 mod registry;
 mod remove;
+mod restore;
 mod retention;
 mod run;
 mod score;
@@ -91,6 +93,8 @@ commands! {
     Lease => lease,
     Proposals => proposals,
     Approve => approve,
+    Backup => backup,
+    Restore => restore,
     Recover => recover,
     Synth => synth,
     ParquetSandbox => parquet_sandbox,

@@ -1,0 +1,139 @@
+//! The file calls that backups and restores share.
+
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::io::{self, Read};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use crate::error::{At, Result, if_present, refuse};
+
+/// A disk is left with at least this much room, which a site needs for its next erasures.
+const SLACK_BYTES: u64 = 16 << 20;
+
+/// The names in a folder, in order. A folder that is not there has none.
+pub(crate) fn names_in(folder: &Path) -> Result<Vec<String>> {
+    let mut names = Vec::new();
+    for entry in if_present(fs::read_dir(folder).at(folder))?
+        .into_iter()
+        .flatten()
+    {
+        names.push(entry.at(folder)?.file_name().display().to_string());
+    }
+    names.sort();
+    Ok(names)
+}
+
+/// The files in a folder and in all its subfolders, in order, as paths relative to it.
+pub(crate) fn files_under(folder: &Path) -> Result<Vec<String>> {
+    let mut files = Vec::new();
+    for name in names_in(folder)? {
+        let path = folder.join(&name);
+        if path.is_dir() {
+            let inner = files_under(&path)?.into_iter();
+            files.extend(inner.map(|inner| format!("{name}/{inner}")));
+        } else {
+            files.push(name);
+        }
+    }
+    Ok(files)
+}
+
+/// Zero for a file that is not there.
+pub(crate) fn length_of(file: &Path) -> Result<u64> {
+    Ok(if_present(fs::metadata(file).at(file))?.map_or(0, |metadata| metadata.len()))
+}
+
+/// The length of a file, or of all the files under a folder.
+pub(crate) fn bytes_under(path: &Path) -> Result<u64> {
+    if !path.is_dir() {
+        return length_of(path);
+    }
+    let files = files_under(path)?;
+    files.iter().map(|file| length_of(&path.join(file))).sum()
+}
+
+/// A hash of the first `length` bytes of a file. Nothing if it is shorter, or is not there.
+pub(crate) fn hash_of_start(file: &Path, length: u64) -> Result<Option<String>> {
+    let Some(opened) = if_present(File::open(file).at(file))? else {
+        return Ok(None);
+    };
+    let mut hasher = blake3::Hasher::new();
+    hasher.update_reader(opened.take(length)).at(file)?;
+    Ok((hasher.count() == length).then(|| hasher.finalize().to_string()))
+}
+
+/// Makes a folder and its parents, for their owner alone.
+pub(crate) fn make_folder(folder: &Path) -> Result<()> {
+    let mut builder = DirBuilder::new();
+    builder.recursive(true).mode(0o700);
+    builder.create(folder).at(folder)
+}
+
+/// Makes or empties a file, for its owner alone.
+pub(crate) fn create(file: &Path) -> Result<File> {
+    let mut options = File::options();
+    options.write(true).create(true).truncate(true).mode(0o600);
+    options.open(file).at(file)
+}
+
+/// Copies a file, and makes the folder for the copy.
+pub(crate) fn copy(from: &Path, to: &Path) -> Result<()> {
+    let mut source = File::open(from).at(from)?;
+    make_folder(parent_of(to))?;
+    io::copy(&mut source, &mut create(to)?).at(from)?;
+    Ok(())
+}
+
+/// Removes a file or a whole folder, if it is there.
+pub(crate) fn remove(path: &Path) -> Result<()> {
+    let removed = match path.is_dir() {
+        true => fs::remove_dir_all(path),
+        false => fs::remove_file(path),
+    };
+    if_present(removed.at(path)).map(drop)
+}
+
+/// Makes the content of a file, or the names in a folder, durable.
+pub(crate) fn sync(path: &Path) -> Result<()> {
+    File::open(path).and_then(|file| file.sync_all()).at(path)
+}
+
+pub(crate) fn parent_of(path: &Path) -> &Path {
+    let parent = path.parent().filter(|it| !it.as_os_str().is_empty());
+    parent.unwrap_or(Path::new("."))
+}
+
+/// `path` if it exists, and otherwise the nearest folder above it that does.
+pub(crate) fn nearest_existing(path: &Path) -> &Path {
+    let found = path.ancestors().find(|folder| folder.exists());
+    found.unwrap_or(Path::new("."))
+}
+
+pub(crate) fn absolute(path: &Path) -> Result<PathBuf> {
+    std::path::absolute(path).at(path)
+}
+
+/// Keeps others out of a folder until the file is dropped. Nothing if another process has it.
+pub(crate) fn try_lock(folder: &Path) -> Result<Option<File>> {
+    let file = File::open(folder).at(folder)?;
+    match file.try_lock() {
+        Ok(()) => Ok(Some(file)),
+        Err(TryLockError::WouldBlock) => Ok(None),
+        Err(TryLockError::Error(error)) => Err(error).at(folder),
+    }
+}
+
+/// Refuses to go on unless the disk that has `path`, or would have it, can take that much more.
+pub(crate) fn require_room(path: &Path, bytes: u64) -> Result<()> {
+    let folder = nearest_existing(path);
+    let disk = rustix::fs::statvfs(folder).at(folder)?;
+    let free = disk.f_bavail.saturating_mul(disk.f_frsize);
+    match (bytes + SLACK_BYTES).checked_sub(free) {
+        Some(lacking @ 1..) => refuse!(
+            "the disk of {} needs {} MiB more of free room for this",
+            folder.display(),
+            lacking.div_ceil(1 << 20)
+        ),
+        _ => Ok(()),
+    }
+}

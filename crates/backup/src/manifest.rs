@@ -1,0 +1,123 @@
+//! What a backup says of itself.
+//!
+//! A newer backup need not have all that an older one has: the node may have lost its disk in between.
+//! So each backup is compared with the one before it when it is made, and lists those that it is
+//! proved to contain. A restore passes over only those, and only those are ever deleted.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use tamsin_office::backup::Extent as TrailExtent;
+
+use crate::error::{Error, Result, refuse};
+use crate::{files, layout};
+
+/// The first entry of each backup.
+pub(crate) const FILE: &str = "backup.json";
+const FORMAT: u32 = 1;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Manifest {
+    format: u32,
+    pub owner: Owner,
+    pub extent: Extent,
+    /// The times of the earlier backups of this kind that have nothing which this one lacks. Of a
+    /// site's records, it lacks those that were erased or replaced since.
+    pub contains: BTreeSet<String>,
+}
+
+/// Whose a backup is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Owner {
+    /// As in `site-1`.
+    pub node: String,
+    pub federation: String,
+    /// The node's public key, in hexadecimal.
+    pub identity: String,
+}
+
+impl Manifest {
+    /// For the files in `staged`. It follows the backup of that time and manifest, if there is one.
+    pub fn new(
+        owner: &Owner,
+        staged: &Path,
+        extent: Extent,
+        previous: Option<(&str, Self)>,
+    ) -> Result<Self> {
+        let mut contains = BTreeSet::new();
+        if let Some((time, previous)) = previous
+            && previous.owner == *owner
+            && previous.extent.is_within(staged)?
+        {
+            contains = previous.contains;
+            contains.insert(time.into());
+        }
+        Ok(Self {
+            format: FORMAT,
+            owner: owner.clone(),
+            extent,
+            contains,
+        })
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        serde_json::to_vec_pretty(self).expect("a manifest has only strings as keys")
+    }
+
+    pub fn decode(backup: &Path, json: &[u8]) -> Result<Self> {
+        #[derive(Deserialize)]
+        struct Versioned {
+            format: u32,
+        }
+        let unsound = |error| Error::unsound(backup, format!("its {FILE} is not valid ({error})"));
+        let Versioned { format } = serde_json::from_slice(json).map_err(unsound)?;
+        if format != FORMAT {
+            refuse!(
+                "{} has format {format}, and this release reads format {FORMAT}; restore it with \
+                 the release that made it",
+                backup.display()
+            );
+        }
+        serde_json::from_slice(json).map_err(unsound)
+    }
+}
+
+/// How far each part of a backup goes that only ever grows.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Extent {
+    /// The length and the hash of each such file.
+    files: BTreeMap<String, (u64, String)>,
+    trail: Option<TrailExtent>,
+}
+
+impl Extent {
+    /// That of the files in `staged`, whose trail goes that far.
+    pub fn of(staged: &Path, trail: Option<TrailExtent>) -> Result<Self> {
+        let mut files = BTreeMap::new();
+        for name in files::files_under(staged)? {
+            // A trail that is damaged has no extent, and then counts byte for byte.
+            let is_covered = trail.is_some() && layout::is_trail_database(&name);
+            if !is_covered && !layout::is_rewritten(&name) {
+                let length = files::length_of(&staged.join(&name))?;
+                let hash = files::hash_of_start(&staged.join(&name), length)?;
+                files.extend(hash.map(|hash| (name, (length, hash))));
+            }
+        }
+        Ok(Self { files, trail })
+    }
+
+    /// Whether the files in `folder` have all of this, and perhaps more.
+    pub fn is_within(&self, folder: &Path) -> Result<bool> {
+        for (name, (length, hash)) in &self.files {
+            if files::hash_of_start(&folder.join(name), *length)?.as_ref() != Some(hash) {
+                return Ok(false);
+            }
+        }
+        let office = folder.join(layout::OFFICE);
+        Ok(self
+            .trail
+            .as_ref()
+            .is_none_or(|trail| trail.is_within(&office)))
+    }
+}
