@@ -343,15 +343,17 @@ class Clients(Federation):
                              for line in map(json.loads, text.splitlines()) if line["action"] in wanted]
         return self.call("trail", site, "/v1/audit-trail", keep=keep)
 
+    def patients_in(self, content: bytes) -> set[str]:
+        """Those whose first hour is among these bytes."""
+        serials = ((struct.unpack("<f", after[:4].ljust(4))[0] - 90) * 4096 for after in content.split(struct.pack("<f", MARK))[1:])
+        return {self.names[int(serial)] for serial in serials if 0 <= serial < len(self.names) and serial.is_integer()}
+
     def scan(self, node):
         t0, found, names, ids = now(), set(), [], 0
         for path, content in self.files(node):
             names += re.findall("[0-9a-f]{64}", path.name)
             ids += len(ID.findall(content))
-            for after in content.split(struct.pack("<f", MARK))[1:]:
-                serial = (struct.unpack("<f", after[:4].ljust(4))[0] - 90) * 4096
-                if 0 <= serial < len(self.names) and serial.is_integer():
-                    found.add(self.names[int(serial)])
+            found |= self.patients_in(content)
         ids += len(ID.findall((self.dir / f"{node}.log").read_bytes()))
         self.note("scan", t0=t0, site=node, patients=sorted(found), names=names, ids=ids)
         return found

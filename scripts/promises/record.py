@@ -18,7 +18,6 @@ from pathlib import Path
 import fhir
 from charts import ChartStories
 from clients import COLUMNS, together, until
-from keepers import KeeperScenes
 from lasting import LastingScenes
 from nodes import (
     HUBS,
@@ -36,6 +35,7 @@ from nodes import (
 )
 from overlapping import OverlappingScenes
 from refusing import RefusingScenes
+from restoring import RestoringScenes
 from retraining import RetrainingScenes
 from serving import ServingScenes
 
@@ -45,7 +45,7 @@ LEARNERS["python"] = ["--shards", 2, "--slices", 2]  # and --worker
 TREES = Path(__file__).resolve().with_name("marked_trees.py")
 
 
-class Run(KeeperScenes, LastingScenes, ChartStories, OverlappingScenes, ServingScenes, RetrainingScenes, RefusingScenes):
+class Run(RestoringScenes, LastingScenes, ChartStories, OverlappingScenes, ServingScenes, RetrainingScenes, RefusingScenes):
     """The faults, the operator who follows the runbooks after each, and the end."""
 
     @contextmanager
@@ -102,6 +102,7 @@ class Run(KeeperScenes, LastingScenes, ChartStories, OverlappingScenes, ServingS
             "revoke-token": (None, lambda: self.token_revoked(site)),
             "backup-turns-up": (None, self.backup_turns_up),
             **self.keeper_faults(),
+            **self.restoring_faults(),
             **self.stay_faults(),
             **self.overlapping_faults(),
             **self.refusing_faults(),
@@ -311,6 +312,7 @@ class Run(KeeperScenes, LastingScenes, ChartStories, OverlappingScenes, ServingS
         self.threads += [self.repeat(self.probe_hub, hub, 0.15) for hub in HUBS] + [self.repeat(self.wait_for_state, n, 0.2) for n in range(2)]
         self.threads += [self.repeat(self.clerk, f"clerk{n}", 0.5) for n in range(6)]
         self.threads += [self.repeat(self.certify, None, 0.1), self.repeat(lambda rng, _: self.scan(rng.choice(self.sites)), None, 0.3)]
+        self.back_up_in_turn(SITES + HUBS)
         later_decks = [] if kinds else [self.last_deck, self.default_lease_faults]
         if self.strike(kinds or list(self.deck()), seconds) and all(self.strike(list(deck()), 0) for deck in later_decks):
             time.sleep(2 * LEASE), self.heal(), self.over.set()

@@ -7,6 +7,7 @@ import judge_keepers  # noqa: F401
 import judge_lasting  # noqa: F401
 import judge_persons  # noqa: F401
 import judge_refusing  # noqa: F401
+import judge_restoring  # noqa: F401
 import judge_serving  # noqa: F401
 import judge_stays  # noqa: F401
 from judge import read, report
