@@ -1,5 +1,7 @@
 # A copy from before a write-off put removed hours in the model
 
+The cases under "What is left" have [since been fixed](what-an-old-copy-cannot-prove.md).
+
 **Found by** [our own test of restored copies](which-hour-is-newer.md). A review of the known issues showed that we had weighed only dropping against keeping.
 
 **How it showed.** An hour was removed, the disks were lost, and what the resend lacked was written off. An older backup then brought the hour back, and the site trained on it under `records_missing`.

@@ -1,5 +1,7 @@
 # A correction was dropped in silence after a clock went back
 
+The case under "What is left" has [since been fixed](what-an-old-copy-cannot-prove.md).
+
 **Found by** reading [the rule for two histories](which-hour-is-newer.md).
 
 **How it showed.** Two histories each changed an hour without stating a time, and the later one's clock was behind. When their copies met, the ledger's value stood and no alarm sounded.

@@ -1,5 +1,7 @@
 # What should a site do with one stay under two patients?
 
+A hospital can now [declare its encounter ids unique](unique-encounter-ids.md).
+
 **The problem.** A stay is charted under the wrong patient, loaded, and then moved at its source. The next table stores it again under the right one. When that patient is erased, the first copy stays in the model, and nobody was told.
 `/v1/stays` refuses a second copy, because FHIR's encounter ids are unique on their server. A table's need only be unique for each patient, and all of PhysioNet's are `1`.
 

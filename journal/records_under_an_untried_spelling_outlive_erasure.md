@@ -1,4 +1,6 @@
-# Records under an untried spelling outlive erasure (open)
+# Records under an untried spelling outlive erasure
+
+Such records [now leave the model](patients-whom-no-id-explains.md) once the hospital has listed its patients.
 
 **Found by** a review of the documents' own admissions.
 
@@ -15,4 +17,4 @@ If only numbers can be wrong, that takes a link whose ids were never searched, s
 **What is left.** The records stay in the model until the operator removes them. An oddly spelt patient has the same bytes as any other, so leaving the unexplained out would empty every upgraded hospital's model, and would still purge nothing. Trying more paddings has no end.
 A hospital is not named before its site has run this release. Nor is it for a frame that d5d8d780 has rewritten without a load, or for a number that lost digits in a ledger without earlier links.
 
-**The tests.** The three about unsure hospitals in `tests/test_earlier_records.py`, of which the two that demand a name were seen to fail. [The script](../tests/known_bugs/stays/records_under_an_untried_spelling_outlive_erasure.py) shows what is left, as an expected failure.
+**The tests.** The three about unsure hospitals in `tests/test_earlier_records.py`, of which the two that demand a name were seen to fail.

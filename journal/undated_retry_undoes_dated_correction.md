@@ -1,5 +1,7 @@
 # A retry without a time undid a dated correction
 
+A load without a time now [changes no hour that a dated one has sent](a-dated-hour-needs-a-time.md).
+
 **Found by** an independent test of the journal's and the documents' own admissions.
 
 **How it showed.** A table without a time was loaded, and a dated one corrected a value and a label. The first was sent again, and the model went back to the version that had the old ones.

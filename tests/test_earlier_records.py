@@ -131,7 +131,22 @@ def dates(net: Federation) -> None:
     send(net, rows("anna", [1, 2], "V-7790    "), "/v1/stays")
 
 
+def untried_spellings(net: Federation) -> None:
+    send(net, "".join(rows(patient, [1]) for patient in ["\tMRN-1 ", "412345.0", "MRN-2"]))
+
+
+def dated_hours(net: Federation) -> None:
+    with_time = "/v1/records?as_of=2023-01-01T00:00:00Z"
+    send(net, rows("dated", [1], "V-dated") + rows("repeated", [1], "V-repeated"), with_time)
+    send(net, "".join(rows(name, [1], f"V-{name}") for name in ["repeated", "undated", "corrected"]))
+    send(net, rows("corrected", [1], "V-corrected", 85))
+    net.kill("site-1")
+    send(net.start("site-1"), rows("corrected", [1], "V-corrected", 85))
+
+
 PASTS = {
+    "9c4fe45-untried-spellings": untried_spellings,
+    "58204880-dated-hours": dated_hours,
     "6881317d-rewritten-number": rewritten_number,
     "6881317d-loss-made-good": loss_made_good,
     "d5d8d780-padded-stay": padded_stay,
@@ -350,15 +365,100 @@ def test_a_stay_that_was_stored_under_two_patients_gets_a_draft(upgrade: Upgrade
     eventually(lambda: status(net)["records"] == 2)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/copy_from_before_a_write_off_is_trained_on.md"
-)
-def test_an_hour_that_an_earlier_release_wrote_off_stays_out_of_the_model(upgrade: Upgrade) -> None:
-    net = upgrade("d5d8d780-write-off")
+def restore_data(net: Federation, backup: Path) -> dict:
     net.kill("site-1")
     shutil.rmtree(net.folder / "site-1/data")
-    shutil.move(net.folder / "backup", net.folder / "site-1/data")
-    assert status(net.start("site-1"))["records"] < 2
+    shutil.copytree(backup, net.folder / "site-1/data")
+    return status(net.start("site-1"))
+
+
+def test_an_hour_that_an_earlier_release_wrote_off_stays_out_of_the_model(upgrade: Upgrade) -> None:
+    net = upgrade("d5d8d780-write-off")
+    confirmed = status(net)["model_version"]
+    restored = restore_data(net, net.folder / "backup")
+    assert (restored["records"], restored["rows_trained"], restored["records_missing"]) == (0, 0, True)
+    net.kill("site-1")
+    assert status(net.start("site-1"))["records"] == 0
+    send(net, rows("anna", [1, 3]))
+    assert status(net)["model_version"] == confirmed
+    command("audit", net.folder / "site-1")
+
+
+def test_an_earlier_releases_copy_is_trained_on_where_it_lacks_nothing(upgrade: Upgrade, tmp_path: Path) -> None:
+    net = upgrade("d5d8d780-duplicated-stay")
+    net.kill("site-1")
+    shutil.copytree(net.folder / "site-1/data", tmp_path / "backup")
+    send(net.start("site-1"), rows("right", [1, 2], "V-7781") + rows("other", [3]))
+    confirmed = status(net)["model_version"]
+    assert restore_data(net, tmp_path / "backup")["records"] == 4
+    send(net, rows("other", [3]))
+    assert (status(net)["model_version"], status(net)["records_missing"]) == (confirmed, False)
+
+
+def test_the_hours_that_an_earlier_release_was_sent_with_a_time_need_one(upgrade: Upgrade) -> None:
+    net = upgrade("58204880-dated-hours")
+    assert (status(net)["records"], status(net)["records_missing"]) == (4, False)
+    for patient in ["dated", "repeated"]:
+        assert send(net, rows(patient, [1], f"V-{patient}", 185)).get("stays_needing_as_of") == [1]
+    for patient in ["undated", "corrected"]:
+        assert send(net, rows(patient, [1], f"V-{patient}", 86))["stored"] == 1
+
+
+def test_unique_encounter_ids_cover_the_stays_of_an_earlier_release(upgrade: Upgrade) -> None:
+    net = upgrade("58204880-dated-hours")
+    net.kill("site-1")
+    settings = net.folder / "site-1/site.toml"
+    settings.write_text("unique_encounter_ids = true\n" + settings.read_text())
+    reply = send(net.start("site-1"), rows("dated", [2], "V-dated") + rows("anna", [1], "V-undated"))
+    assert (reply["stored"], reply["under_another_patient"]) == (1, [2])
+
+
+def leave_out_others(net: Federation, *patients: str) -> str:
+    index = net.folder.parent / "everyone.txt"
+    index.write_text("".join(f"{patient}\n" for patient in patients))
+    return command("missing", net.folder / "site-1", "--file", index, "--leave-out-others")
+
+
+def test_records_that_no_id_explains_leave_the_model_once_everyone_is_named(
+    upgrade: Upgrade, tmp_path: Path
+) -> None:
+    net, twin = upgrade("9c4fe45-untried-spellings"), Unpacked(tmp_path / "twin", "9c4fe45-untried-spellings")
+    with contextlib.closing(twin):
+        twin.start().settle()
+        twin.erase("site-1", ["\tMRN-1 ", "412345.0"], "complete")
+        without_them = status(twin)["model_version"]
+    net.kill("site-1")
+    shutil.copytree(net.folder / "site-1/data", tmp_path / "backup")
+    net.start("site-1").settle()
+    net.persist("site-1", "/v1/links", json={"links": [["412345", "900001"]]})
+    net.erase("site-1", ["MRN-1", "900001"], "complete")
+    assert status(net)["records"] == 2
+
+    assert "1 others" in leave_out_others(net, "MRN-1", "MRN-2", "412345")
+    net.kill("site-1")
+    for now in [status(net.start("site-1")), restore_data(net, tmp_path / "backup")]:
+        assert (now["records"], now["model_version"], now["records_missing"]) == (1, without_them, False)
+    assert unsure_sites(net, "MRN-3") == ["site-1"], "the records are still on its disk"
+    command("audit", net.folder / "site-1")
+
+
+@pytest.mark.parametrize("way", ["list", "load"])
+def test_a_patient_whom_the_list_lacked_returns_to_the_model(upgrade: Upgrade, tmp_path: Path, way: str) -> None:
+    net = upgrade("6881317d-loss-made-good")
+    before = status(net)["model_version"]
+    with pytest.raises(AssertionError, match="holds none of these"):
+        leave_out_others(net, "a-number-of-another-system")
+    leave_out_others(net, *PATIENTS[1:])
+    assert (status(net)["records"], status(net)["patients_unexplained"]) == (3 * 49, 1)
+    net.kill("site-1")
+    shutil.copytree(net.folder / "site-1/data", tmp_path / "backup")
+    net.start("site-1").settle()
+    if way == "list":
+        leave_out_others(net, *PATIENTS)
+    else:
+        assert send(net, rows(PATIENTS[0], [1], "e1", 81))["unchanged"] == 1
+    for now in [status(net), restore_data(net, tmp_path / "backup")]:
+        assert (now["model_version"], now["records_missing"]) == (before, False)
 
 
 def test_a_loss_that_was_made_good_does_not_return(upgrade: Upgrade) -> None:

@@ -216,10 +216,44 @@ def test_a_time_that_is_misspelt_or_unreadable_does_not_pass_for_none(
     assert done.returncode == 1 and "transactionTime" in done.stderr
 
 
-@pytest.mark.parametrize("route", ["/v1/records?", "/v1/stays?replace=true&"])
-def test_a_source_whose_clock_is_fast_does_not_undo_a_later_correction(net: Federation, route: str) -> None:
+def test_a_source_whose_clock_is_fast_does_not_undo_a_later_replacement(net: Federation) -> None:
+    route = "/v1/stays?replace=true&"
     dated = f"{route}as_of={datetime.now(UTC) + timedelta(minutes=4):%FT%TZ}"
     assert post(net, dated, "p,e,1,250,0\n").ok
     assert post(net, route, "p,e,1,85,0\n").ok
     assert post(net, dated, "p,e,1,250,0\n").ok
     assert post(net, "/v1/records", "p,e,1,85,0\n").json()["unchanged"] == 1
+
+
+def test_a_source_whose_clock_is_fast_does_not_undo_a_later_correction(net: Federation) -> None:
+    def ahead(minutes: int) -> str:
+        return f"/v1/records?as_of={datetime.now(UTC) + timedelta(minutes=minutes):%FT%TZ}"
+
+    assert post(net, "/v1/records", "p,e,1,250,0\n").ok
+    assert post(net, ahead(4), "p,e,2,90,0\n").ok
+    assert post(net, "/v1/records", "p,e,1,85,0\n").json()["stored"] == 1
+    assert post(net, ahead(3), "p,e,1,250,0\n").json()["left_out"] == 1
+
+
+def test_a_load_without_a_time_changes_nothing_that_a_dated_load_wrote(net: Federation, tmp_path: Path) -> None:
+    post(net, "/v1/records?as_of=2026-03-02T00:00:00Z", "p,e,1,85,0\np,e,2,,0\np,e,3,87,0\n")
+    post(net, "/v1/records", "p,e,1,85,0\n")
+    net.kill("site-1")
+    net.start("site-1").settle()
+    old = "q,e,1,70,0\np,e,1,185,0\np,e,2,186,0\np,e,3,87,1\np,e,4,88,1\n"
+    reply = post(net, "/v1/records", old).json()
+    assert (reply["stored"], reply["left_out"], reply["stays_needing_as_of"]) == (2, 3, [2])
+    file = tmp_path / "old.csv"
+    file.write_text(HEADER + old)
+    said = load(net, file).stderr
+    assert "--as-of" in said and "old.csv, row 2" in said
+    assert tamsin.Client.from_cluster(net.folder).load(pandas.read_csv(file)).stays_left_out == [2]
+    assert json.loads(load(net, file, "--as-of", "2026-03-03T00:00:00Z").stdout)["stored"] == 3
+
+
+def test_a_dated_hour_still_needs_a_time_after_it_was_lost_and_sent_again(net: Federation) -> None:
+    post(net, "/v1/records?as_of=2026-03-02T00:00:00Z", "p,e,1,85,0\n")
+    net.lose_disk("site-1")
+    net.start("site-1").settle()
+    post(net, "/v1/records", "p,e,1,85,0\n")
+    assert post(net, "/v1/records", "p,e,1,185,0\n").json()["left_out"] == 1

@@ -62,11 +62,6 @@ def test_an_erased_placeholder_keeps_nobody_else_out(
     assert net.persist("site-1", "/v1/status")["records"] == 1
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="is no placeholder"),
-    reason="an open bug; see docs/known-issues.md",
-)
 def test_an_erased_stay_does_not_count_towards_the_limit(
     federation: Callable[..., Federation], tmp_path: Path
 ) -> None:

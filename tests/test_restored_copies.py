@@ -316,6 +316,17 @@ def test_an_hour_from_before_a_write_off_is_kept_and_can_count_again(
     tamsin("audit", hospital.net.folder / "site-1")
 
 
+def test_an_hour_that_was_given_up_stays_out_when_its_frame_comes_back_as_a_backup(hospital: Hospital) -> None:
+    write_off_a_removal(hospital)
+    before = hospital.model()
+    hospital.restore("old", DATA, MIRROR)
+    hospital.post(TABLE, RIGHT)
+    hospital.back_up("later")
+    hospital.post(TABLE, "p,e,3,70,0\n")
+    hospital.restore("later", DATA, MIRROR)
+    assert hospital.model() == before and hospital.is_missing()
+
+
 def test_the_right_backup_is_whole_after_one_from_before_a_write_off_was_tried(hospital: Hospital) -> None:
     write_off_a_removal(hospital)
     hospital.back_up("whole")

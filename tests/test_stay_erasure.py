@@ -1,5 +1,6 @@
 """One stay is erased like a patient, and the patient's other stays remain."""
 
+import itertools
 import json
 import shutil
 import struct
@@ -348,6 +349,36 @@ def test_a_limit_on_age_reaches_the_predecessor(federation: Callable[..., Federa
     assert is_on_disk(net)
     eventually(lambda: ask_successor(net, tmp_path, "/v1/retention/limit", {"years": 30, "stays_shown": 1}).ok)
     eventually(lambda: not is_on_disk(net))
+
+
+@pytest.mark.parametrize("is_named", [True, False], ids=["by a request", "by a limit on age"])
+def test_a_stays_erasure_reaches_its_usual_spellings_at_the_predecessor(
+    federation: Callable[..., Federation], tmp_path: Path, is_named: bool
+) -> None:
+    def old(patient: str, encounter: str) -> str:
+        return stay(patient, encounter, TELLING_PULSE).replace("2024", "1984")
+
+    spellings = {"anna": "enc-1001", "bob": "ENC-0002001", "carl": "Enc-03001", "dora": "ENC-4001"}
+    at_successor = {patient: f"ENC-{spelling[-4:]}" for patient, spelling in spellings.items()}
+    kept = stay("dora", "enc-4001") + stay("anna", "ENC-1002")
+    net = fill(federation(2), OTHER_STAY)
+    post(net, "".join(itertools.starmap(old, spellings.items())) + kept)
+    held = status(net)["records"]
+    new = succeed(net, tmp_path, "".join(itertools.starmap(old, at_successor.items())) + kept)
+    if is_named:
+        for patient, encounter in at_successor.items():
+            command("erase", new, patient, "--stay", encounter, "--yes", "--certificates", tmp_path / patient)
+        (certificate,) = (tmp_path / "bob").iterdir()
+        assert "site-1" in command("verify", certificate, "--trust", net.folder / "trust.json", "--strict")
+    else:
+        limit = {"years": 30, "stays_shown": 4}
+        eventually(lambda: ask_successor(net, tmp_path, "/v1/retention/limit", limit).ok)
+    eventually(lambda: not is_on_disk(net))
+    assert net.persist("site-1", "/v1/status")["records"] == held - 16
+    command("erase", new, "dora", "--stay", "enc-4001", "--yes")
+    assert net.persist("site-1", "/v1/status")["records"] == held - 20
+    for site in [new, net.folder / "site-1"]:
+        command("audit", site)
 
 
 def test_a_limit_on_age_says_which_secret_it_lacks_and_erases_the_stays_that_need_none(

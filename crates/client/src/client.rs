@@ -415,6 +415,19 @@ impl Client {
             .written_off)
     }
 
+    /// Names up to [`IDS_MAX`] patients whom the hospital knows. With `leave_out_others`, all have been named.
+    pub async fn name_known(
+        &self,
+        patients: &[PatientId],
+        leave_out_others: bool,
+    ) -> Result<Explained, Error> {
+        let known = KnownPatients {
+            patient_ids: exposed(patients).patient_ids,
+            leave_out_others,
+        };
+        self.post("/v1/records/known", &known).await
+    }
+
     /// What a version is made of.
     pub async fn version(&self, model_version: Digest) -> Result<Version, Error> {
         self.get(&format!("/v1/versions/{model_version}")).await

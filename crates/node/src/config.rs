@@ -128,6 +128,8 @@ pub struct SiteConfig {
     pub lost_former_secrets: Vec<String>,
     /// The predecessors whose records the operator has destroyed, so that a stay needs no alias there.
     pub emptied_predecessors: Vec<String>,
+    /// Whether the hospital never gives two patients the same encounter id.
+    pub unique_encounter_ids: bool,
     /// Each hub's `host:port`, in the order of [`Trust::hubs`].
     pub hubs: Vec<String>,
     /// How long it may serve after asking for a lease.
@@ -249,6 +251,7 @@ impl SiteConfig {
             former_secrets: keys::read_all(&folder.join(files::FORMER_SECRETS))?,
             lost_former_secrets: settings.lost_former_secrets,
             emptied_predecessors: settings.emptied_predecessors,
+            unique_encounter_ids: settings.unique_encounter_ids,
             lease: settings.lease,
             min_serving_share: settings.min_serving_share,
             padded_id_width: settings.padded_id_width,

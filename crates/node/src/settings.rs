@@ -107,6 +107,11 @@ pub struct Site {
     pub lost_former_secrets: Vec<String>,
     #[serde(default)]
     pub emptied_predecessors: Vec<String>,
+    // Off by default. With it, a stay that its source has moved to another patient cannot be stored
+    // twice and outlive an erasure. It is off because a table may number each patient's stays from 1.
+    // Turn it on if the hospital's visit numbers are unique. See journal/unique-encounter-ids.md.
+    #[serde(default)]
+    pub unique_encounter_ids: bool,
     // Withholding, with `false`, is off by default. It keeps a small hospital's patients from the
     // other hospitals, which can otherwise pick out an erased stay 91% of the time at 2,000 stays.
     // It is off because 40 small hospitals that all withheld would be 8.5 points of AUROC worse.

@@ -24,6 +24,9 @@ const MARK: [u8; 5] = *b"/stay";
 const MARK_START: usize = size_of::<Pseudonym>() - MARK.len();
 
 impl Pseudonym {
+    /// The bits of an encounter's keyed hash that [`Self::stay`] uses.
+    pub const STAY_KEY_MASK: u128 = (1 << (8 * (MARK_START - PATIENT_BYTES))) - 1;
+
     /// The id of this patient's stay whose encounter has this keyed hash.
     pub fn stay(self, encounter: u128) -> Self {
         let Self(mut bytes) = self;

@@ -46,17 +46,26 @@ impl<'a> Encounter<'a> {
         paddings(self.0, WIDTH_MAX)
     }
 
+    /// A distinctive id as it is, with no capital, one or only capitals, and with any leading zeros.
+    pub fn usual_spellings(self) -> BTreeSet<String> {
+        if !self.is_distinctive() {
+            return BTreeSet::new();
+        }
+        let mut all = BTreeSet::from(usual_cases(self.0));
+        all.extend([self.0.into(), self.0.to_uppercase(), self.0.to_lowercase()]);
+        all.extend(Vec::from_iter(all.iter().flat_map(|id| zero_fillings(id))));
+        all
+    }
+
     /// What programs make of a distinctive id by changing its capitals or its leading zeros. Those
     /// name other stays, but an erased stay must not come back as one of them.
     pub fn rewritings(self) -> Vec<String> {
         if !self.is_distinctive() {
             return Vec::new();
         }
-        let mut cases = BTreeSet::from(usual_cases(self.0));
-        cases.extend([self.0.into(), self.0.to_uppercase(), self.0.to_lowercase()]);
-        let mut all = BTreeSet::from_iter(cases.iter().flat_map(|id| zero_fillings(id)));
+        let mut all = self.usual_spellings();
         all.extend(joined_words(self.0));
-        all.extend(mixed_cases(self.0).into_iter().chain(cases));
+        all.extend(mixed_cases(self.0));
         all.into_iter().collect()
     }
 

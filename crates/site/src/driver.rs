@@ -18,7 +18,7 @@ use tamsin_protocol::{
 use tamsin_unlearn::{Engine, Report};
 use tamsin_worker::Custody;
 use tokio::sync::{mpsc, oneshot};
-use tokio::task::JoinSet;
+use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::timeout;
 
 use crate::combining::{Combining, ServingPlan};
@@ -74,6 +74,8 @@ pub(crate) struct Driver {
     layout: Option<Layout>,
     layout_trouble: Arc<ArcSwapOption<String>>,
     plans: Option<TrainingPlans>,
+    /// Training waits for this, since it may take records out of the model that were written off.
+    first_comparison: Option<JoinHandle<()>>,
     learners: HashMap<Digest, Arc<dyn Learner>>,
     custody: Arc<Custody>,
     withheld: Withheld,
@@ -126,6 +128,7 @@ impl Driver {
             layout: site.config.layout,
             layout_trouble: Arc::clone(&site.layout_trouble),
             plans: None,
+            first_comparison: None,
             learners: HashMap::new(),
             custody: Arc::clone(&site.custody),
             withheld: Withheld::default(),
@@ -153,6 +156,13 @@ impl Driver {
             for input in batch.drain(..) {
                 self.handle(input);
                 self.carry_out();
+            }
+            if self
+                .first_comparison
+                .take_if(|it| it.is_finished())
+                .is_some()
+            {
+                self.follow();
             }
             self.attest_retraining();
             self.rules.advance(lease_clock::now(), &self.disk);
@@ -284,7 +294,16 @@ impl Driver {
         self.standby
             .is_removed
             .store(self.rules.is_removed(), Ordering::SeqCst);
-        for output in self.rules.take_outputs() {
+        let mut outputs = self.rules.take_outputs();
+        if self.plans.is_none()
+            && let Some(place) = outputs
+                .iter()
+                .position(|it| self.may_find_given_up_rows(it))
+            && let Output::Compare(patients) = outputs.remove(place)
+        {
+            self.first_comparison = Some(self.compare(patients));
+        }
+        for output in outputs {
             match output {
                 Output::Send(message) => {
                     assert!(
@@ -345,7 +364,7 @@ impl Driver {
                     self.follow();
                 }
                 Output::Erase { batch, pseudonyms } => self.disk.engine.erase(batch, pseudonyms),
-                Output::Compare(patients) => self.compare(patients),
+                Output::Compare(patients) => drop(self.compare(patients)),
                 Output::SetAside(changes) => self.disk.engine.set_aside(changes),
                 Output::Reprieve(patients) => self.disk.engine.reprieve(patients),
                 Output::Attested(pseudonyms) => self.disk.engine.attested(&pseudonyms),
@@ -379,7 +398,7 @@ impl Driver {
     }
 
     /// Has the engine compare on another thread, since it may read and write many frames.
-    fn compare(&self, patients: Vec<(Pseudonym, Option<Holding>)>) {
+    fn compare(&self, patients: Vec<(Pseudonym, Option<Holding>)>) -> JoinHandle<()> {
         tracing::info!(
             patients = patients.len(),
             "comparing records from different histories with what was confirmed"
@@ -393,7 +412,16 @@ impl Driver {
             _ = inputs.send(Input::With(Box::new(move |rules| {
                 rules.compared(&holdings)
             })));
-        });
+        })
+    }
+
+    /// Whether this compares a frame that may have missed a write-off.
+    fn may_find_given_up_rows(&self, output: &Output) -> bool {
+        let may_have_missed = |(patient, confirmed): &(Pseudonym, Option<Holding>)| {
+            let both = self.disk.engine.holding(*patient).zip(confirmed.as_ref());
+            both.is_some_and(|(own, confirmed)| own.may_precede_write_off(confirmed))
+        };
+        matches!(output, Output::Compare(patients) if patients.iter().any(may_have_missed))
     }
 
     /// Likewise has the engine rewrite the frames that have these erased stays.
@@ -445,6 +473,9 @@ impl Driver {
         else {
             return;
         };
+        if self.first_comparison.is_some() {
+            return;
+        }
         if self.rules.is_removed() {
             (serving, candidate) = (stand_in_for(serving), None);
         }

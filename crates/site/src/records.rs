@@ -36,6 +36,8 @@ pub struct LoadCounts {
     pub left_out: u64,
     /// The first row, counted from 1, of each stay that has such a row, or such a date of admission.
     pub stays_left_out: Vec<u64>,
+    /// Those of them that came without a time, and would have changed what a dated load has sent.
+    pub stays_needing_as_of: Vec<u64>,
     /// The first row of each stay of a table that another patient seems to have too.
     pub stays_duplicated: Vec<u64>,
     /// The id of each stay that another patient seems to have too, with that of the copy.
@@ -44,7 +46,7 @@ pub struct LoadCounts {
     pub values_removed: u64,
     /// The first row, counted from 1, of each whole stay that was refused.
     pub refused: Vec<u64>,
-    /// Those of `refused` whose encounter is or was stored under another patient.
+    /// Those of `refused` or `stays_left_out` whose encounter is or was stored under another patient.
     pub under_another_patient: Vec<u64>,
     /// Those of `refused` whose values or labels are older than the stored ones.
     pub outdated: Vec<u64>,
@@ -116,14 +118,27 @@ impl Site {
         // For each of a patient's stays, its first row in the request and how many rows it has.
         let mut stay_rows: BTreeMap<Pseudonym, Vec<(u64, u64)>> = BTreeMap::new();
         let places = std::iter::zip(batch.first_rows(), batch.rows_sent());
+        let _turn = match self.config.unique_encounter_ids {
+            true => Some(self.whole_stays_turn.lock().await),
+            false => None,
+        };
         let (revivals, barred) = self.bar(&pseudonyms, &batch.stays, false).await?;
-        let mut kept_out = 0;
+        let copies = self.second_copies(&pseudonyms, &batch.stays, &revivals, false);
+        let copies = copies.await?;
+        let (mut kept_out, mut refused, mut duplicated) = (0, Vec::new(), BTreeSet::new());
         let stays = std::iter::zip(pseudonyms, batch.stays);
         for (index, ((pseudonym, stay), (first_row, rows))) in stays.zip(places).enumerate() {
             if revivals[index] {
                 kept_out += rows;
                 continue;
             }
+            if copies.refused.contains(&index) {
+                // The stored copy may be this patient's, so their erasure must reach this site.
+                patients.entry(pseudonym).or_default();
+                refused.push((first_row, rows));
+                continue;
+            }
+            duplicated.extend(copies.stored.contains(&index).then_some(first_row));
             *sent.entry(pseudonym).or_default() += rows;
             stay_rows
                 .entry(pseudonym)
@@ -137,13 +152,22 @@ impl Site {
         for (pseudonym, stay, _) in loaded.left_out {
             counts.stays_left_out.push(stay_rows[&pseudonym][stay].0);
         }
+        for (pseudonym, stay) in loaded.needing_time {
+            let (first_row, _) = stay_rows[&pseudonym][stay];
+            counts.stays_needing_as_of.push(first_row);
+        }
         for stay in loaded.duplicated {
-            counts
-                .stays_duplicated
-                .push(stay_rows[&stay.patient][stay.index].0);
+            duplicated.insert(stay_rows[&stay.patient][stay.index].0);
+        }
+        counts.stays_duplicated = duplicated.into_iter().collect();
+        counts.copies.extend(copies.pairs);
+        for (first_row, rows) in refused {
+            counts.left_out += rows;
+            counts.stays_left_out.push(first_row);
+            counts.under_another_patient.push(first_row);
         }
         counts.stays_left_out.sort_unstable();
-        counts.stays_duplicated.sort_unstable();
+        counts.stays_needing_as_of.sort_unstable();
         Ok(counts)
     }
 
@@ -166,6 +190,8 @@ impl Site {
         }
         let _turn = self.whole_stays_turn.lock().await;
         let (revivals, barred) = self.bar(&pseudonyms, &batch.stays, true).await?;
+        let copies = self.second_copies(&pseudonyms, &batch.stays, &revivals, true);
+        let copies = copies.await?;
         let mut kept_out = 0;
         for (stay, _) in batch
             .stays
@@ -182,13 +208,15 @@ impl Site {
         let (taken, stays) = spawn_blocking(move || (engine.claim_visits(&stays), stays))
             .await
             .map_err(|_| Error::stopping())?;
+        let mut taken = taken?;
+        copies.refused.iter().for_each(|&place| taken[place] = true);
 
         let mut patients: BTreeMap<Pseudonym, Vec<Stay>> = BTreeMap::new();
         // For each of a patient's stays, its first row in the request and how many records it has.
         let mut places: BTreeMap<Pseudonym, Vec<(u64, u64)>> = BTreeMap::new();
         let mut sent: BTreeMap<Pseudonym, u64> = BTreeMap::new();
         let mut under_another_patient = Vec::new();
-        for (((pseudonym, stay), row), is_taken) in stays.into_iter().zip(first_rows).zip(taken?) {
+        for (((pseudonym, stay), row), is_taken) in stays.into_iter().zip(first_rows).zip(taken) {
             if is_taken {
                 under_another_patient.push(row);
                 continue;
@@ -285,15 +313,18 @@ impl Site {
         if self.with_rules(|rules| rules.is_removed()).await? {
             return self.write_off_here(Vec::from_iter(pseudonyms)).await;
         }
-        let patients = pseudonyms
-            .into_iter()
-            .map(|pseudonym| (pseudonym, Vec::new()))
-            .collect();
-        Ok(self
-            .store(patients, Barred::new(), LoadMode::WriteOff, AsOf::default())
-            .await?
-            .holdings
-            .len())
+        self.rewrite(pseudonyms, LoadMode::WriteOff).await
+    }
+
+    /// Carries out a load that brings no stays. Says how many of the patients are not erased.
+    pub(crate) async fn rewrite(
+        &self,
+        patients: BTreeSet<Pseudonym>,
+        mode: LoadMode,
+    ) -> Result<usize, Error> {
+        let patients = patients.into_iter().map(|patient| (patient, Vec::new()));
+        let stored = self.store(patients.collect(), Barred::new(), mode, AsOf::default());
+        Ok(stored.await?.holdings.len())
     }
 
     /// The ledger takes no checksum from a removed hospital, so only its own disk notes a write-off.

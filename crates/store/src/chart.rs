@@ -119,15 +119,16 @@ impl Chart {
     }
 
     /// The rows for training and the [given up](History::given_up) ones, if there are any of those.
-    pub(crate) fn split(&self) -> Option<[Self; 2]> {
-        if self.history.given_up.is_empty() {
+    /// A chart that `is_withheld` has none for training.
+    pub(crate) fn split(&self, is_withheld: bool) -> Option<[Self; 2]> {
+        if self.history.given_up.is_empty() && !is_withheld {
             return None;
         }
         let mut parts = <[Self; 2]>::default();
         for (&encounter, rows) in &self.stays {
             for row in rows {
                 let is_given_up = self.history.given_up.contains(&(encounter, row.hour));
-                parts[usize::from(is_given_up)].merge(encounter, &[*row]);
+                parts[usize::from(is_given_up || is_withheld)].merge(encounter, &[*row]);
             }
         }
         Some(parts)

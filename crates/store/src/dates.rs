@@ -82,16 +82,11 @@ impl DateNotes {
         self.stated_ms.max(self.corrected_ms)
     }
 
-    /// Whether `claim` may take the place of the `stored` date, which these notes describe.
-    fn yields_to(&self, stored: Day, claim: &Claim) -> bool {
+    /// Whether `claim` may take the place of the date that these notes describe.
+    fn yields_to(&self, claim: &Claim) -> bool {
         let returns = self.replaced.contains(&claim.day) && claim.changes <= Some(self.changes);
-        // The site may have been sent only the correction, and an earlier day can have the stay erased.
-        // An earlier format does not say which date a table replaced, so it may be any.
-        let is_past_unknown = self.corrected_ms.is_some() && self.changes == 0;
-        let may_be_uncorrected = (claim.day < stored || is_past_unknown)
-            && self.stated_ms.is_some()
-            && claim.stated_ms.is_none()
-            && claim.changes.is_none();
+        let may_be_uncorrected =
+            self.stated_ms.is_some() && claim.stated_ms.is_none() && claim.changes.is_none();
         may_replace(
             claim.stated_ms,
             self.known_ms(),
@@ -146,7 +141,7 @@ impl Chart {
             Ok(())
         } else if !shown.is_empty() && claim.changes.is_none() && stated_ms.is_none() {
             Err(StayRefusal::Blind)
-        } else if notes.yields_to(stored, &claim) {
+        } else if notes.yields_to(&claim) {
             Ok(())
         } else {
             Err(StayRefusal::Outdated)
@@ -214,6 +209,13 @@ impl Chart {
         terms
     }
 
+    /// Gives a stay this date if a whole stay has removed it.
+    pub fn redate_removed(&mut self, encounter: u128, day: Day) {
+        if self.is_removed(encounter) {
+            self.history.admitted.insert(encounter, day);
+        }
+    }
+
     /// Gives the date of a stay to its `copy` under another spelling.
     pub fn share_date(&mut self, encounter: u128, copy: u128) {
         if let Some(&day) = self.history.admitted.get(&encounter)
@@ -236,7 +238,7 @@ impl Chart {
     fn would_take_date_of(&self, other: &Self, encounter: u128) -> bool {
         let [own, theirs] = [self, other].map(|chart| chart.history.admitted[&encounter]);
         let claim = other.date_notes(encounter).claim(theirs, own);
-        self.date_notes(encounter).yields_to(own, &claim)
+        self.date_notes(encounter).yields_to(&claim)
     }
 
     /// Takes the dates of `other` that this chart lacks, and those that `other_wins` where they differ.
@@ -272,17 +274,23 @@ impl Chart {
     /// rival's may be newer although nothing proves it. Those are left as they are.
     ///
     /// A rival that `may_be_old` proves nothing, since this chart may have replaced its dates and lost
-    /// the notes of that.
-    pub fn adopt_newer_dates(&mut self, rival: &Self, may_be_old: bool) -> BTreeSet<u128> {
+    /// the notes of that. Its date is dropped in silence only if more than a clock shows that it `is_earlier`.
+    pub fn adopt_newer_dates(
+        &mut self,
+        rival: &Self,
+        may_be_old: bool,
+        is_earlier: bool,
+    ) -> BTreeSet<u128> {
         let mut disputed = BTreeSet::new();
         self.join_dates(rival, |own, encounter| {
             let own_yields = own.would_take_date_of(rival, encounter);
             let rival_yields = rival.would_take_date_of(own, encounter);
             let [own_ms, rival_ms] = [own, rival].map(|it| it.date_notes(encounter).received_ms);
-            let is_older = (rival_yields && !own_yields) || (may_be_old && rival_ms <= own_ms);
             // A date without a time may be the later correction, unless the rival has replaced it since.
             let was_replaced =
                 (rival.date_notes(encounter).replaced).contains(&own.history.admitted[&encounter]);
+            let is_older = (rival_yields && !own_yields)
+                || (may_be_old && is_earlier && !was_replaced && rival_ms <= own_ms);
             let is_comparable = (was_replaced && own_ms <= rival_ms)
                 || own.date_notes(encounter).stated_ms.is_some();
             let is_newer = own_yields && !rival_yields && !may_be_old && is_comparable;

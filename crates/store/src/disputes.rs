@@ -42,7 +42,7 @@ impl Disputes {
                 let date = rival.date_notes(date_key(stay));
                 dropped.known_ms = dropped.known_ms.max(known_ms).max(date.known_ms());
                 dropped.needs_time |= date.stated_ms.is_some()
-                    || rival.was_sent_with_time(stay, hour)
+                    || rival.is_stated(stay, hour)
                     || rival.history.versions.contains_key(&(stay, hour))
                     || times.is_relabelled;
             }

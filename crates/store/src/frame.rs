@@ -68,14 +68,15 @@ impl Frame {
         chart: &Chart,
         notes: &(Holding, Corrections),
     ) -> Self {
-        let parts = chart.split();
+        let parts = chart.split(notes.0.is_withheld());
         let (trained, given_up) = match &parts {
             Some([trained, given_up]) => (trained, Some(given_up)),
             None => (chart, None),
         };
         let body = trained.encode();
         let mut holding = notes.0.clone();
-        holding.has_given_up_rows = trained.rows() < chart.rows();
+        holding.predates_marks = false;
+        holding.has_given_up_rows = trained.rows() < chart.rows() && !holding.is_withheld();
         let (magic, notes) = Notes::encode(&holding, &notes.1, chart, given_up);
         let summary = Summary {
             fingerprint: fingerprint(secret, pseudonym, &body),
@@ -123,7 +124,9 @@ impl Frame {
             ..self.chart()
         };
         chart.history.is_unexplained = self.summary.is_unexplained;
-        chart.history.given_up = given_up.hours().collect();
+        if self.summary.holding.has_given_up_rows {
+            chart.history.given_up = given_up.hours().collect();
+        }
         for (&encounter, rows) in &given_up.stays {
             chart.merge(encounter, rows);
         }
@@ -180,7 +183,7 @@ impl Frame {
         let mut unread = notes;
         let (given_up, format) = intact.then(|| Notes::take_given_up(magic, &mut unread))??;
         let (mut holding, likenesses, ages) = Notes::take_for_index(format, &mut unread).ok()?;
-        holding.has_given_up_rows = given_up.rows() > 0;
+        holding.has_given_up_rows = given_up.rows() > 0 && !holding.is_withheld();
         let summary = Summary {
             fingerprint: claimed,
             rows,

@@ -15,6 +15,7 @@ use crate::disputes::Disputes;
 use crate::join::SinceLoss;
 use crate::likeness::Likeness;
 use crate::sendings::StaySendings;
+use crate::stated::Hours;
 use crate::times::{CorrectedCells, StayTimes};
 
 /// The count of a cell that was changed on the sender's word alone. Counts from before and after such
@@ -34,7 +35,7 @@ pub struct History {
     /// The [`Secret::visit`](crate::Secret::visit) of each stay that has ever had a record.
     pub visits: BTreeMap<u128, u128>,
     /// The stays of whose age anything is known.
-    times: BTreeMap<u128, StayTimes>,
+    pub(crate) times: BTreeMap<u128, StayTimes>,
     /// Kept only while confirmed records are missing.
     pub since_loss: Option<SinceLoss>,
     /// The last load of each stay's hours.
@@ -55,6 +56,9 @@ pub struct History {
     /// By stay and hour.
     #[serde(skip)]
     pub(crate) corrected: BTreeMap<(u128, u32), CorrectedCells>,
+    /// The hours of each stay that a load with a time has sent.
+    #[serde(skip)]
+    pub(crate) stated: BTreeMap<u128, Hours>,
     /// The likenesses of each stay's later hours.
     #[serde(skip)]
     pub(crate) later_likenesses: BTreeMap<u128, Vec<Likeness>>,
@@ -82,6 +86,12 @@ pub struct History {
     /// The aliases of each stay that has any. A draft or a limit on age has no id to make them from.
     #[serde(skip)]
     pub aliases: BTreeMap<u128, BTreeSet<Alias>>,
+    /// Likewise the keys that each stay's other usual spellings have at the hospital's predecessors.
+    #[serde(skip)]
+    pub spellings: BTreeMap<u128, BTreeSet<Alias>>,
+    /// The [`Secret::encounter_name`](crate::Secret::encounter_name) of each stay that has ever had a record.
+    #[serde(skip)]
+    pub names: BTreeMap<u128, u128>,
     /// The stays and hours that an old copy has brought back although they were written off. A
     /// [`Frame`](crate::Frame) keeps their rows apart from those that training reads.
     #[serde(skip)]
@@ -114,7 +124,9 @@ impl History {
 
     /// Whether both have the same times for all hours and dates.
     pub fn has_times_of(&self, other: &Self) -> bool {
-        self.times == other.times && self.date_notes == other.date_notes
+        self.times == other.times
+            && self.stated == other.stated
+            && self.date_notes == other.date_notes
     }
 
     /// The stays of which anything is noted, some more than once.
@@ -139,6 +151,7 @@ impl History {
             admitted,
             date_notes,
             corrected,
+            stated,
             later_likenesses,
             forgotten_ms: _,
             may_have_padding: _,
@@ -148,6 +161,8 @@ impl History {
             unordered_rows,
             padded_keys,
             aliases,
+            spellings,
+            names,
             disputes,
             given_up,
         } = self;
@@ -164,7 +179,10 @@ impl History {
         unordered_rows.retain(|&(stay, _), _| stay != encounter);
         padded_keys.remove(&encounter);
         aliases.remove(&encounter);
+        spellings.remove(&encounter);
+        names.remove(&encounter);
         corrected.retain(|&(stay, _), _| stay != encounter);
+        stated.remove(&encounter);
         later_likenesses.remove(&encounter);
         disputes.forget_stay(encounter);
         if let Some(since_loss) = since_loss {
@@ -326,6 +344,7 @@ impl Chart {
             for (encounter, hour) in Vec::from_iter(self.hours().chain(self.removed_hours())) {
                 let times = self.history.times.entry(encounter).or_default();
                 times.note_hour(hour, time_ms);
+                self.history.note_stated(encounter, [hour]);
             }
         }
     }

@@ -20,7 +20,8 @@ pub struct Entry {
 }
 
 impl Entry {
-    fn has_unexplained_rows(&self) -> bool {
+    /// Whether it has rows under an id that may be padded or rewritten.
+    pub fn has_unexplained_rows(&self) -> bool {
         self.summary.is_unexplained && self.summary.rows_held > 0
     }
 }

@@ -272,6 +272,7 @@ impl Chart {
     }
 
     fn absorb_visits(&mut self, other: &Self) {
+        self.absorb_stated_hours(other);
         self.history.may_have_padding |= other.history.may_have_padding;
         for (&encounter, &visit) in &other.history.visits {
             self.history.visits.entry(encounter).or_insert(visit);
@@ -283,6 +284,11 @@ impl Chart {
             let own = self.history.aliases.entry(encounter);
             own.or_default().extend(aliases);
         }
+        for (&encounter, spellings) in &other.history.spellings {
+            let own = self.history.spellings.entry(encounter);
+            own.or_default().extend(spellings);
+        }
+        self.history.names.extend(&other.history.names);
         for (&encounter, later) in &other.history.later_likenesses {
             let own = self.history.later_likenesses.entry(encounter);
             own.or_insert_with(|| later.clone());

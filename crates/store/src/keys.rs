@@ -38,6 +38,11 @@ impl Secret {
         Some(self.short_hash("plain encounter", &[&pseudonym.0, id.plain()?.as_bytes()]))
     }
 
+    /// Stands for an encounter's id at this hospital, whoever its patient is.
+    pub fn encounter_name(&self, id: Encounter) -> u128 {
+        self.short_hash("encounter name", &[id.as_str().as_bytes()])
+    }
+
     /// Tells this secret from others, and gives nothing of it away.
     pub fn name(&self) -> u64 {
         self.short_hash("name", &[]) as u64

@@ -43,6 +43,7 @@ mod rivals;
 pub mod salvage;
 mod scrub;
 mod sendings;
+mod stated;
 mod store;
 mod times;
 mod unreadable;

@@ -71,7 +71,12 @@ impl Notes {
             &history.padded_keys,
             &history.aliases,
         );
-        let newest_fields = (&history.unordered_rows,);
+        let newest_fields = (
+            &history.unordered_rows,
+            &history.stated,
+            &history.names,
+            &history.spellings,
+        );
         let given_up = given_up.map(Chart::encode).unwrap_or_default();
         let notes = (for_index, corrections, history, newer_fields, newest_fields);
         let magic = match history.is_unexplained {
@@ -101,6 +106,7 @@ impl Notes {
         bytes: &mut &[u8],
     ) -> postcard::Result<(Holding, Box<[Likeness]>, Option<Ages>)> {
         let (mut holding, mut rest) = postcard::take_from_bytes::<Holding>(bytes)?;
+        holding.predates_marks = magic == FIRST_MAGIC || magic == SECOND_MAGIC;
         let (mut likenesses, mut ages) = (Box::default(), None);
         if magic != FIRST_MAGIC {
             ((holding.ancestors, likenesses), rest) = postcard::take_from_bytes(rest)?;
@@ -132,7 +138,12 @@ impl Notes {
                 rest,
             ) = postcard::take_from_bytes(rest)?;
             if magic == MAGIC {
-                (history.unordered_rows,) = postcard::from_bytes(rest)?;
+                (
+                    history.unordered_rows,
+                    history.stated,
+                    history.names,
+                    history.spellings,
+                ) = postcard::from_bytes(rest)?;
             } else if !rest.is_empty() {
                 history.unordered_rows = postcard::from_bytes(rest)?;
             }
@@ -145,6 +156,9 @@ impl Notes {
             history.assume_dates_were_stated();
         } else if !rest.is_empty() {
             (history.versions, history.visits) = postcard::from_bytes(rest)?;
+        }
+        if magic != MAGIC {
+            history.infer_stated_hours();
         }
         history.may_have_padding |= magic == FIRST_MAGIC || magic == SECOND_MAGIC;
         Ok(Self {

@@ -14,14 +14,14 @@ use crate::times::AsOf;
 
 /// The last load of an hour.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-struct Sending {
+pub(crate) struct Sending {
     /// Names the holding that the load made. If a process sends an hour again unchanged, this stays,
     /// since no other history can have built on the hour while that process ran.
     stamp: Stamp,
     /// When the site received the load, if that is known. It can only raise an alarm.
-    received_ms: Option<u64>,
+    pub received_ms: Option<u64>,
     /// The time that the load stated.
-    as_of_ms: Option<u64>,
+    pub as_of_ms: Option<u64>,
 }
 
 impl Sending {
@@ -39,6 +39,13 @@ impl Sending {
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Spans", into = "Spans")]
 pub(crate) struct StaySendings(BTreeMap<u32, Sending>);
+
+impl StaySendings {
+    /// Each hour, and its last load.
+    pub fn iter(&self) -> impl Iterator<Item = (u32, Sending)> {
+        self.0.iter().map(|(&hour, &last)| (hour, last))
+    }
+}
 
 /// The first and the last of some neighbouring hours, and their load.
 type Spans = Vec<(u32, u32, Sending)>;
@@ -80,7 +87,7 @@ pub struct RunsSinceBoot(pub Vec<u64>);
 
 impl RunsSinceBoot {
     /// Whether the holding named `one` was made after `other`. Nothing if both are from before the boot.
-    fn is_later(&self, one: Stamp, other: Stamp) -> Option<bool> {
+    pub fn is_later(&self, one: Stamp, other: Stamp) -> Option<bool> {
         let place = |stamp: Stamp| self.0.iter().rposition(|&run| stamp.is_of_run(run));
         let (one, other) = (place(one), place(other));
         (one != other).then_some(one > other)
@@ -180,12 +187,6 @@ impl Chart {
         }
     }
 
-    /// Whether the last load of an hour stated a time.
-    pub(crate) fn was_sent_with_time(&self, encounter: u128, hour: u32) -> bool {
-        self.sending(encounter, hour)
-            .is_some_and(|last| last.as_of_ms.is_some())
-    }
-
     fn sending(&self, encounter: u128, hour: u32) -> Option<Sending> {
         self.history.sendings.get(&encounter)?.0.get(&hour).copied()
     }
@@ -212,25 +213,20 @@ fn judge(
     runs: &RunsSinceBoot,
 ) -> Verdict {
     let has_later_revision = ours.stamp.may_precede(theirs.stamp);
-    let (seems_later, rests_on_clock) = match ours.received_ms.zip(theirs.received_ms) {
-        Some((our_ms, their_ms)) => {
-            let is_later = runs.is_later(theirs.stamp, ours.stamp);
-            (
-                their_ms > our_ms || is_later == Some(true),
-                is_later.is_none(),
-            )
-        }
-        None => (has_later_revision, false),
+    // A clock can speak for the rival, and so raise an alarm. It never settles anything against it.
+    let by_order = match ours.received_ms.zip(theirs.received_ms) {
+        Some((our_ms, their_ms)) if their_ms > our_ms => Verdict::Disputed,
+        Some(_) => match runs.is_later(theirs.stamp, ours.stamp) {
+            Some(true) => Verdict::Disputed,
+            Some(false) => Verdict::Own,
+            None => Verdict::SeemsOlder,
+        },
+        None if has_later_revision => Verdict::Disputed,
+        None => Verdict::Own,
     };
-    let disputed_if = |is_in_doubt| match is_in_doubt {
-        true => Verdict::Disputed,
-        false => Verdict::Own,
-    };
-    if own.may_have_seen(theirs.stamp) {
-        return disputed_if(seems_later);
-    }
+    let may_be_ancestor = own.may_have_seen(theirs.stamp);
     // A copy that lacks records may have taken a load that those records would have kept out.
-    let rival_wins = match rival.is_whole() {
+    let rival_wins = match rival.is_whole() && !may_be_ancestor {
         true => Verdict::Rival,
         false => Verdict::Disputed,
     };
@@ -240,8 +236,11 @@ fn judge(
     match (ours.as_of_ms, theirs.as_of_ms) {
         (Some(our_ms), Some(their_ms)) if their_ms > our_ms => rival_wins,
         (Some(our_ms), Some(their_ms)) if their_ms < our_ms => Verdict::Own,
-        (Some(our_ms), None) if theirs.received_ms > Some(our_ms) => Verdict::Disputed,
-        _ if rests_on_clock && !seems_later => Verdict::SeemsOlder,
-        _ => disputed_if(seems_later),
+        (Some(our_ms), None) if theirs.received_ms > Some(our_ms) && !may_be_ancestor => {
+            Verdict::Disputed
+        }
+        // In one history, our load would not have changed theirs.
+        (None, Some(_)) if ours.received_ms.is_some() && !may_be_ancestor => Verdict::Disputed,
+        _ => by_order,
     }
 }

@@ -48,6 +48,7 @@ mod stays;
 mod stored;
 mod train;
 mod training_plan;
+mod unique_ids;
 mod visits;
 
 #[cfg(test)]
@@ -71,6 +72,7 @@ pub use stays::{NamedStay, OldStays, StoredStay};
 pub use tamsin_protocol::Keep;
 pub use tamsin_store::{AsOf, Scrub, Secret, StayRefusal};
 pub use training_plan::TrainingPlan;
+pub use unique_ids::Clash;
 
 /// The time since some origin, on a clock that never goes back.
 pub type Timestamp = std::time::Duration;

@@ -15,6 +15,7 @@ use crate::resources::Resources;
 use crate::spellings::StayKeys;
 use crate::stored::Stored;
 use crate::train::trainer::{Before, Change};
+use crate::unique_ids::UniqueIds;
 use crate::visits::Visits;
 
 /// Purges and other loads get their turn at the disk after this many rows, about 1 MiB.
@@ -71,7 +72,7 @@ impl Patient {
     ) -> StoredLoad {
         let (mut outcome, secret) = (StoredLoad::default(), &resources.secret);
         let new_ids = reading.new_ids;
-        chart.history.is_unexplained &= self.stays.is_empty();
+        chart.history.is_unexplained &= self.stays.is_empty() && mode != LoadMode::Explain;
         for (index, stay) in self.stays.iter().enumerate() {
             let rows_sent = match mode.is_whole() {
                 true => stay.records_that_count(),
@@ -95,6 +96,9 @@ impl Patient {
             }
             let former_date = chart.history.admitted.get(&encounter).copied();
             let taken = chart.take(encounter, stay, mode.sent(), as_of);
+            if let Some(day) = stay.admitted.filter(|_| reading.redates_removed) {
+                chart.redate_removed(encounter, day);
+            }
             if chart.history.admitted.get(&encounter) != former_date.as_ref() {
                 for copy in keys.known(&stay.encounter) {
                     chart.share_date(encounter, copy);
@@ -116,10 +120,11 @@ impl Patient {
                 chart.history.visits.insert(encounter, secret.visit(stay));
             }
             let id = self.pseudonym.stay(encounter);
-            let aliases = resources.aliases(self.pseudonym, &stay.encounter, id);
-            if !aliases.is_empty() && chart.stays.contains_key(&encounter) {
-                let known = chart.history.aliases.entry(encounter);
-                known.or_default().extend(aliases);
+            if chart.stays.contains_key(&encounter) {
+                let name = secret.encounter_name(Encounter::of(&stay.encounter));
+                chart.history.names.insert(encounter, name);
+                let keys = resources.other_keys(self.pseudonym, &stay.encounter, id);
+                keys.note_in(&mut chart.history, encounter);
             }
             chart.note_likenesses(secret, encounter, stay);
             let likenesses = Vec::from_iter(chart.likenesses_of(encounter));
@@ -135,6 +140,9 @@ impl Patient {
             outcome.stored += taken.rows_changed;
             outcome.unchanged += rows_sent - taken.rows_changed - taken.rows_left_out;
             outcome.values_removed += taken.values_removed;
+            if taken.needs_time {
+                outcome.needing_time.push((self.pseudonym, index));
+            }
             if taken.rows_left_out > 0 || taken.is_date_left_out {
                 outcome
                     .left_out
@@ -158,6 +166,9 @@ struct Reading {
     barred: BTreeSet<String>,
     /// Whether a table without a time counts as newer than all that the disk has.
     is_newest: bool,
+    /// Whether a removed stay takes the date that it is sent with. It keeps its date, so the lost
+    /// checksum has one, but a removal may have been sent with another.
+    redates_removed: bool,
 }
 
 /// How a load spells the encounters of the stays that the site does not have.
@@ -185,6 +196,8 @@ pub struct StoredLoad {
     pub refused: Vec<(Pseudonym, usize, StayRefusal)>,
     /// Likewise the stays of which single rows or the date were left out as outdated, and how many rows.
     pub left_out: Vec<(Pseudonym, usize, u64)>,
+    /// Those of them that came without a time, and would have changed what a dated load has sent.
+    pub needing_time: Vec<(Pseudonym, usize)>,
     /// The stays that another patient seems to have too.
     pub duplicated: Vec<Duplicate>,
     /// Likewise the stays that are erased.
@@ -202,6 +215,7 @@ impl StoredLoad {
         self.values_removed += part.values_removed;
         self.refused.extend(part.refused);
         self.left_out.extend(part.left_out);
+        self.needing_time.extend(part.needing_time);
         self.duplicated.extend(part.duplicated);
         self.erased_stays.extend(part.erased_stays);
         self.holdings.extend(part.holdings);
@@ -221,6 +235,8 @@ struct Merged {
     needs_writing: bool,
     /// Whether any stay has come with padding since records went missing.
     has_padded_keys: bool,
+    /// Whether any stay has a date and no records.
+    has_removed_dates: bool,
 }
 
 impl Merged {
@@ -260,6 +276,10 @@ pub enum LoadMode {
     /// The patients bring no stays, and lose their erased ones as in any load. An erasure waits for
     /// this, so it may use a full disk's slack, and does not wait for training.
     RemoveErasedStays,
+    /// The patients bring no stays. The hospital knows their ids, so they are no longer unexplained.
+    Explain,
+    /// The patients bring no stays. Those who are unexplained leave the model until that ends.
+    Withhold,
 }
 
 impl LoadMode {
@@ -284,6 +304,7 @@ pub(crate) struct Loader {
     /// Names this process in the holdings that it makes.
     pub run: u64,
     pub visits: Visits,
+    pub unique_ids: UniqueIds,
 }
 
 impl Loader {
@@ -292,6 +313,7 @@ impl Loader {
             turn: Mutex::default(),
             run,
             visits: Visits::default(),
+            unique_ids: UniqueIds::default(),
         }
     }
 
@@ -362,6 +384,7 @@ impl Loader {
             new_ids: NewIds::Bare,
             barred: patient.barred.clone(),
             is_newest: false,
+            redates_removed: false,
         };
         let merged = match merge(&usual)? {
             Some(merged) if merged.holding().has_lost() && !patient.stays.is_empty() => merged,
@@ -381,12 +404,14 @@ impl Loader {
         let may_be_newest = as_of.values_ms.is_none() && !merged.outcome.left_out.is_empty();
         let bars = BTreeSet::from([usual.barred, BTreeSet::new()]);
         let ages = BTreeSet::from([false, may_be_newest]);
-        for (barred, &is_newest, &new_ids) in iproduct!(bars.iter().rev(), &ages, spellings).skip(1)
-        {
+        let dates = BTreeSet::from([false, merged.has_removed_dates]);
+        let readings = iproduct!(&dates, bars.iter().rev(), &ages, spellings);
+        for (&redates_removed, barred, &is_newest, &new_ids) in readings.skip(1) {
             let mut reading = Reading {
                 new_ids,
                 barred: barred.clone(),
                 is_newest,
+                redates_removed,
             };
             let Some(mut whole) = ends_loss(&reading)? else {
                 continue;
@@ -484,6 +509,11 @@ impl Loader {
             given_up: &rows_of(&(&chart.history.given_up & &chart.history.unvouched)),
             missed: chart.history.since_loss.as_ref().map(|since| &since.missed),
             write_off,
+            withhold: match mode {
+                LoadMode::Explain => Some(false),
+                LoadMode::Withhold => Some(chart.history.is_unexplained),
+                _ => (!patient.stays.is_empty()).then_some(false),
+            },
         }
         .holding_and_given_up();
         chart.history.given_up = given_up.iter().map(|row| (row.stay, row.hour)).collect();
@@ -499,7 +529,10 @@ impl Loader {
             || Option::zip(old.as_ref(), confirmed).is_some_and(|(old, confirmed)| {
                 old.summary.holding.may_precede_write_off(confirmed)
             });
-        if mode == LoadMode::Compare && is_only_old && !may_join {
+        // Only its holding can withhold a frame from training, so an old one must take that on.
+        let is_withheld = old.as_ref().map(|old| old.summary.holding.is_withheld());
+        let must_change = unreadable.is_none() && is_withheld == Some(!notes.0.is_withheld());
+        if mode == LoadMode::Compare && is_only_old && !may_join && !must_change {
             let old = old.filter(|_| !has_rivals);
             return Ok(old.and_then(|old| with_given_up(resources, old, chart.history.given_up)));
         }
@@ -532,6 +565,8 @@ impl Loader {
             outcome,
             needs_writing: !is_held && needs_frame,
             has_padded_keys: !chart.history.padded_keys.is_empty(),
+            has_removed_dates: (chart.history.admitted.keys())
+                .any(|it| !chart.stays.contains_key(it)),
         }))
     }
 }
@@ -553,6 +588,7 @@ fn with_given_up(
         outcome: StoredLoad::default(),
         needs_writing: true,
         has_padded_keys: false,
+        has_removed_dates: false,
     })
 }
 

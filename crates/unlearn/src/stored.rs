@@ -85,7 +85,6 @@ impl Stored {
     /// Loads were `confirmed` of which the leading frame, whose holding is `own`, has no notes.
     fn note_missed_loads(&mut self, own: &Holding, confirmed: &Holding) {
         self.chart.history.since_loss = None;
-        self.chart.history.given_up.clear();
         self.chart.history.disputes = Disputes::default();
         self.chart.assume_all_sent_up_to(confirmed.stamp());
         if may_be_ancestor(own, confirmed) {
@@ -119,8 +118,9 @@ impl Stored {
         } else {
             let earlier_hours = BTreeSet::from_iter(self.chart.hours());
             let may_be_old = may_be_ancestor(&holding, newest) || !holding.is_whole();
-            let dates = self.chart.adopt_newer_dates(&chart, may_be_old).into_iter();
-            let dates = dates.filter(|_| !newest.follows(&holding));
+            let is_earlier = runs.is_later(newest.stamp(), holding.stamp()) == Some(true);
+            let dates = self.chart.adopt_newer_dates(&chart, may_be_old, is_earlier);
+            let dates = dates.into_iter().filter(|_| !newest.follows(&holding));
             let mut disputed = BTreeSet::from_iter(dates.map(|stay| (date_key(stay), 0)));
             if !own.lacks(newest) {
                 chart.assume_sent_up_to(holding.stamp());

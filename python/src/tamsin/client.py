@@ -54,8 +54,11 @@ class Frame(Protocol):
 class Loaded:
     """What became of the rows. Those of erased patients and stays are suppressed.
 
-    Rows are left out if the site has newer ones, or if a dated load or a whole stay has removed or corrected them.
+    Rows are left out if the site has newer ones, or if a whole stay has removed or corrected them.
     `stays_left_out` has the first row, counted from 1, of each stay whose rows or date of admission were left out.
+    `stays_needing_as_of` has those of them that would change what a load with `as_of` has sent. If your rows are
+    newer, send them again with `as_of`.
+    `under_another_patient` has those whose encounter another patient has, if the site's encounter ids are unique.
     `stays_duplicated` likewise has the stays that the site also has under another patient. Remove the wrong copy,
     since erasing one patient leaves the other's.
     """
@@ -66,6 +69,8 @@ class Loaded:
     left_out: int = 0
     stays_left_out: list[int] = field(default_factory=list, repr=False, hash=False)
     stays_duplicated: list[int] = field(default_factory=list, repr=False, hash=False)
+    stays_needing_as_of: list[int] = field(default_factory=list, repr=False, hash=False)
+    under_another_patient: list[int] = field(default_factory=list, repr=False, hash=False)
 
 
 @dataclass(frozen=True)
@@ -330,6 +335,8 @@ class Client:
             left_out=sum(reply.get("left_out", 0) for reply in replies),
             stays_left_out=first_rows("stays_left_out"),
             stays_duplicated=first_rows("stays_duplicated"),
+            stays_needing_as_of=first_rows("stays_needing_as_of"),
+            under_another_patient=first_rows("under_another_patient"),
         )
 
     def predict(self, hours: Iterable[Mapping[str, float | None]]) -> Prediction:

@@ -88,7 +88,7 @@ pub fn lanes() -> Vec<(Lane, OpenApiRouter<App>)> {
             proof::head, proof::entry, proof::keys
         ),
         lane!(&[Erase, Audit], 16 => proof::certificates),
-        lane!(&[Admin], 16 => recovery::consent, records::write_off, workers::write_off),
+        lane!(&[Admin], 16 => recovery::consent, records::write_off, records::name_known, workers::write_off),
         lane!(&[Admin], 4 => model::propose, model::abandon, model::switch, scoring::note_score),
         lane!(&[Admin], 2 => scoring::try_candidate, scoring::try_weights),
         lane!(&[Admin], 2 => standby::check_standby, inputs::clear_inputs),

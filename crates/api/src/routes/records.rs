@@ -6,8 +6,9 @@ use axum::Json;
 use axum::extract::{Request, State};
 use axum::response::{IntoResponse, NoContent, Response};
 use tamsin_client::shapes::{
-    FurtherColumns, LoadReply, Missing, PatientIds, Placement, Placements, RecordsOptions,
-    RecordsReply, StaysOptions, StaysReply, Timestamp, WriteOff, WrittenOff,
+    Explained, FurtherColumns, KnownPatients, LoadReply, Missing, PatientIds, Placement,
+    Placements, RecordsOptions, RecordsReply, StaysOptions, StaysReply, Timestamp, WriteOff,
+    WrittenOff,
 };
 use tamsin_node::access::Caller;
 use tamsin_office::{Action, Event};
@@ -41,9 +42,9 @@ pub async fn columns(State(app): State<App>) -> Json<FurtherColumns> {
 /// Load records
 ///
 /// Sending a record again changes nothing, and the same key with other values replaces it. Records
-/// of erased patients and stays are dropped. So is a record that is older than the stored one, or that would
-/// undo a removal or correction by a whole stay or a dated load, and has no later `as_of`. A date of
-/// admission that was replaced also needs a later `as_of`. One bad cell refuses the whole request.
+/// of erased patients and stays are dropped. So is a record that is older than the stored one. What a load
+/// with `as_of` has sent changes only with an `as_of`. It takes a later one to undo a removal or correction by a
+/// whole stay, or to bring back a date of admission that was replaced. One bad cell refuses the whole request.
 #[utoipa::path(
     post, path = "/v1/records", tag = "records", params(RecordsOptions, Check),
     request_body(content((Table = "text/csv"), (Table = "application/vnd.apache.parquet"))),
@@ -73,6 +74,8 @@ pub async fn load(
     Ok(Json(RecordsReply {
         counts: counted(&loaded),
         stays_left_out: loaded.stays_left_out,
+        stays_needing_as_of: loaded.stays_needing_as_of,
+        under_another_patient: loaded.under_another_patient,
         stays_duplicated: loaded.stays_duplicated,
     })
     .into_response())
@@ -322,6 +325,35 @@ pub async fn write_off(
         "missing records written off"
     );
     Ok(Json(WrittenOff { written_off }))
+}
+
+/// Say which patients the hospital knows
+///
+/// The first releases stored some patients under a misspelt id, which no erasure may ever name. Send
+/// every id that the hospital has, in as many requests as it takes, and set `leave_out_others` in the
+/// last. Whoever `patients_unexplained` still counts then leaves the model. No record is removed, and a
+/// patient returns once a load or this route names them.
+#[utoipa::path(
+    post, path = "/v1/records/known", tag = "records", request_body = KnownPatients,
+    responses((status = 200, description = "The ledger has noted it.", body = Explained))
+)]
+pub async fn name_known(
+    State(app): State<App>,
+    Who(caller): Who,
+    Object(known, _room): Object<KnownPatients>,
+) -> Result<Json<Explained>> {
+    let held = app.site.explain(check_ids(known.patient_ids)?).await? as u64;
+    let mut left_out = 0;
+    if known.leave_out_others {
+        let others = app.site.unexplained().await?;
+        let event = Event {
+            count: others.len() as u64,
+            ..Event::new(Action::WrittenOff, &caller.name)
+        };
+        let event = event.detail("patients whom no id explains were left out of the model");
+        left_out = on_record(&app, event, || app.site.withhold(others)).await? as u64;
+    }
+    Ok(Json(Explained { held, left_out }))
 }
 
 /// Find patients' shards and slices at this site

@@ -464,6 +464,27 @@ pub struct WriteOff {
     pub all: bool,
 }
 
+/// Patients whom the hospital knows.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+#[schema(examples(json!({"patient_ids": ["MRN-0012345"]})))]
+pub struct KnownPatients {
+    /// Their ids, as loads spell them.
+    #[schema(max_items = 50_000)]
+    pub patient_ids: Vec<String>,
+    /// Set this once every patient has been named. Those whom no id explains then leave the model.
+    pub leave_out_others: bool,
+}
+
+/// What naming the hospital's patients did.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Explained {
+    /// How many of the named patients the site holds.
+    pub held: u64,
+    /// With `leave_out_others`, how many patients are now out of the model because no id explains them.
+    pub left_out: u64,
+}
+
 /// What a write-off did.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct WrittenOff {

@@ -51,6 +51,14 @@ pub struct RecordsReply {
     /// out. It is absent if there are none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub stays_left_out: Vec<u64>,
+    /// Those of `stays_left_out` with a row that would change what a load with `as_of` has sent. If your
+    /// rows are newer, send them again with `as_of`. It is absent if there are none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stays_needing_as_of: Vec<u64>,
+    /// Those of `stays_left_out` whose encounter another patient has, in the store or in this request. It is
+    /// absent if there are none, as it always is unless the site has `unique_encounter_ids`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub under_another_patient: Vec<u64>,
     /// The first row of each stay that the site also has under another patient, by its encounter id
     /// and its first measurements. Both copies are stored, and erasing one patient leaves the other's,
     /// so remove the wrong one. It is absent if there are none.

@@ -47,6 +47,9 @@ padded_id_width = {padded_id_width}
 # They also stored numbers that a program had rewritten, such as 412345.0. With this, erasures look for those.
 rewritten_ids = {rewritten_ids}
 
+# Set this if no two patients ever have the same encounter_id. One stay then cannot be stored under two patients.
+# unique_encounter_ids = true
+
 # With this, it shares nothing that it learns, and still serves from its own and the others' members.
 # That suits a hospital whose status says that it is too small to hide its patients.
 # contribute = false

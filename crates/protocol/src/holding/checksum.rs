@@ -67,13 +67,19 @@ impl Checksum {
 
     /// Stands for the write-off of what the holding named `stamp` was missing. It has no rows, so it takes the
     /// place of a lost checksum in frames and seals without being one.
-    pub(super) fn write_off_mark(stamp: Stamp) -> Self {
+    pub(super) fn write_off_mark(stamp: Stamp, withholds: bool) -> Self {
         let mut sum = [u8::MAX; 16];
         sum[..12].copy_from_slice(stamp.to_bytes().as_flattened());
         Self {
             sum: u128::from_le_bytes(sum),
-            ..Self::default()
+            edges: withholds.into(),
+            rows: 0,
         }
+    }
+
+    /// Whether such a mark also [withholds](super::Holding::is_withheld) the patient.
+    pub(super) fn withholds(self) -> bool {
+        self.edges != 0
     }
 
     pub(super) fn is_in_use(&self) -> bool {

@@ -48,6 +48,9 @@ pub struct Holding {
     /// They are in no checksum, so the ledger never comes to expect them.
     #[serde(skip)]
     pub has_given_up_rows: bool,
+    /// Likewise: it was written by a release whose write-offs left no mark.
+    #[serde(skip)]
+    pub predates_marks: bool,
 }
 
 impl PartialEq for Holding {
@@ -116,6 +119,8 @@ pub struct Load<'a> {
     pub missed: Option<&'a Holding>,
     /// An operator has given up whatever is still missing.
     pub write_off: bool,
+    /// Whether the patient is [withheld](Holding::is_withheld) from now on, if the load decides that.
+    pub withhold: Option<bool>,
 }
 
 impl Load<'_> {
@@ -154,10 +159,13 @@ impl Load<'_> {
         let mut next = Holding {
             held: Checksum::of(self.after),
             lost: Default::default(),
+            predates_marks: false,
             ..base.clone()
         };
         let gives_up_rows = self.write_off && !base.checksums().all(|sum| is_back(&sum));
-        let mark = gives_up_rows.then(|| Checksum::write_off_mark(base.stamp));
+        let is_withheld = self.withhold.unwrap_or(base.is_withheld());
+        let needs_mark = gives_up_rows || is_withheld != base.is_withheld();
+        let mark = needs_mark.then(|| Checksum::write_off_mark(base.stamp, is_withheld));
         next.lost[LOSSES_MAX - 1] = mark.or(base.write_off_mark()).unwrap_or_default();
         for sum in base.checksums().filter(is_lost) {
             next.lose(sum);
@@ -303,11 +311,19 @@ impl Holding {
         (confirmed.may_follow(self) && has_more_rows) || self.has_missed_write_off(confirmed)
     }
 
-    /// Whether `confirmed` has had a write-off that this lacks, and which may have given up any of its rows.
+    /// Whether `confirmed` may have had a write-off that this lacks, and which may have given up any of its
+    /// rows. Nothing rules that out for a frame from before the marks, unless it has the confirmed rows.
     pub fn has_missed_write_off(&self, confirmed: &Self) -> bool {
         let mark = confirmed.write_off_mark();
         let may_be_ancestor = confirmed.may_follow(self) || confirmed.supersedes(self);
-        mark.is_some() && mark != self.write_off_mark() && may_be_ancestor
+        let is_marked = mark.is_some() && mark != self.write_off_mark();
+        may_be_ancestor && (is_marked || (self.predates_marks && self.lacks(confirmed)))
+    }
+
+    /// Whether training leaves all the records out, because no id explains the patient. It is part of the
+    /// mark of a write-off, so that the ledger keeps it, and any copy from before it is read at a welcome.
+    pub fn is_withheld(&self) -> bool {
+        self.write_off_mark().is_some_and(Checksum::withholds)
     }
 
     fn write_off_mark(&self) -> Option<Checksum> {

@@ -68,10 +68,20 @@ fn no_replaced_date_returns_once_a_third_has_followed() {
 }
 
 #[test]
-fn a_table_without_a_time_makes_no_stay_older_than_a_dated_load_has_said() {
-    let chart = &mut after_tables(&[(RIGHT, Some(50))]);
-    assert!(!send(chart, Sent::Rows, &[MISTYPED], None));
-    assert!(send(chart, Sent::Rows, &[RIGHT + 1], None));
+fn a_table_without_a_time_changes_no_date_that_a_dated_load_has_sent() {
+    let chart = &mut after_tables(&[(RIGHT, Some(50)), (RIGHT, None)]);
+    for other in [MISTYPED, RIGHT + 1] {
+        assert!(!send(chart, Sent::Rows, &[other], None));
+    }
+    assert!(send(chart, Sent::Rows, &[RIGHT + 1], Some(51)));
+}
+
+#[test]
+fn a_clock_alone_drops_no_date_of_a_copy_that_may_be_old() {
+    let rival = after_tables(&[(RIGHT, None)]);
+    let own = || after_tables(&[(MISTYPED, None)]);
+    assert_eq!(own().adopt_newer_dates(&rival, true, false), [STAY].into());
+    assert!(own().adopt_newer_dates(&rival, true, true).is_empty());
 }
 
 #[test]
@@ -88,11 +98,11 @@ fn a_longer_series_of_exports_sets_the_date_and_a_shorter_one_never_does() {
 
 #[test]
 fn of_two_copies_the_correction_wins_whichever_leads() {
-    for [first_ms, second_ms] in [[None, None], [Some(1), None], [Some(1), Some(2)]] {
+    for [first_ms, second_ms] in [[None, None], [None, Some(1)], [Some(1), Some(2)]] {
         let old = || after_tables(&[(MISTYPED, first_ms)]);
         let corrected = || after_tables(&[(MISTYPED, first_ms), (RIGHT, second_ms)]);
         for (mut own, rival) in [(old(), corrected()), (corrected(), old())] {
-            assert!(own.adopt_newer_dates(&rival, false).is_empty());
+            assert!(own.adopt_newer_dates(&rival, false, false).is_empty());
             assert_eq!(own.history.admitted[&STAY].number(), RIGHT);
             assert!(!send(&mut own, Sent::Rows, &[MISTYPED], first_ms));
         }
@@ -103,14 +113,14 @@ fn of_two_copies_the_correction_wins_whichever_leads() {
 fn two_corrections_that_nothing_orders_are_disputed() {
     let mut own = after_tables(&[(MISTYPED, None), (RIGHT, None)]);
     let rival = after_tables(&[(MISTYPED, None), (RIGHT + 1, None)]);
-    assert_eq!(own.adopt_newer_dates(&rival, false), [STAY].into());
+    assert_eq!(own.adopt_newer_dates(&rival, false, false), [STAY].into());
 }
 
 #[test]
 fn a_time_alone_does_not_make_a_copys_date_newer_than_one_without() {
     let mut own = after_tables(&[(RIGHT, None)]);
     let rival = after_tables(&[(RIGHT + 1, Some(1))]);
-    assert_eq!(own.adopt_newer_dates(&rival, false), [STAY].into());
+    assert_eq!(own.adopt_newer_dates(&rival, false, false), [STAY].into());
     assert_eq!(own.history.admitted[&STAY].number(), RIGHT);
 }
 
@@ -121,6 +131,6 @@ fn a_copy_does_not_replace_a_date_that_has_come_again_since_it_did() {
     let mut notes = own.date_notes(STAY);
     notes.received_ms = rival.date_notes(STAY).received_ms + 1;
     own.history.date_notes.insert(STAY, notes);
-    assert_eq!(own.adopt_newer_dates(&rival, false), [STAY].into());
+    assert_eq!(own.adopt_newer_dates(&rival, false, false), [STAY].into());
     assert_eq!(own.history.admitted[&STAY].number(), RIGHT);
 }

@@ -42,6 +42,8 @@ pub struct Taken {
     pub rows_changed: u64,
     /// How many rows were not stored, because the chart has something newer.
     pub rows_left_out: u64,
+    /// Whether any of those came without a time, and would have changed what a dated load has sent.
+    pub needs_time: bool,
     /// How many stored values were removed.
     pub values_removed: u64,
     /// Whether the date of admission was not stored, because the chart's may be newer.
@@ -87,6 +89,10 @@ impl Chart {
             self.judge_date(encounter, date, &shown)?;
         }
         let taken = self.take_stay(encounter, &stay.rows, as_of, sent == Sent::VouchedFor)?;
+        if as_of.values_ms.is_some() {
+            let hours = Vec::from_iter(self.stay(encounter).iter().map(|row| row.hour));
+            self.history.note_stated(encounter, hours);
+        }
         if let Some(date) = date {
             self.take_date(encounter, date, &shown);
         }
@@ -112,7 +118,7 @@ impl Chart {
     pub fn take_rows(&mut self, encounter: u128, sent: &[Row], as_of: AsOf) -> Taken {
         let guard = self.guard(encounter);
         let (mut times, stored) = (guard.times.clone(), self.stay(encounter));
-        let (mut rows_left_out, mut is_relabelled) = (0, false);
+        let (mut rows_left_out, mut needs_time, mut is_relabelled) = (0, false, false);
         let mut changes = Vec::with_capacity(sent.len());
         let mut taken = Vec::with_capacity(sent.len());
         let mut cells = Vec::new();
@@ -123,6 +129,7 @@ impl Chart {
             let seems_old = is_change && !guard.admits(row.hour, Some(row), as_of.values_ms);
             if seems_old && !self.is_overruled {
                 rows_left_out += 1;
+                needs_time |= as_of.values_ms.is_none() && self.is_stated(encounter, row.hour);
                 kept_absent.extend(held.is_none().then_some((encounter, row.hour)));
                 continue;
             }
@@ -145,6 +152,10 @@ impl Chart {
         }
         self.set_times(encounter, times);
         self.note_sent(encounter, &taken, false);
+        if as_of.values_ms.is_some() {
+            let hours = taken.iter().map(|sent| sent.hour);
+            self.history.note_stated(encounter, hours);
+        }
         for (hour, changed) in cells {
             self.note_cells(encounter, hour, changed, as_of.values_ms.is_some());
         }
@@ -158,6 +169,7 @@ impl Chart {
         Taken {
             rows_changed: self.merge(encounter, &changes),
             rows_left_out,
+            needs_time,
             ..Taken::default()
         }
     }
@@ -327,7 +339,8 @@ impl Guard<'_> {
     ///
     /// A row without a time is an ordinary correction. But a single row cannot show a value's past,
     /// so only a later time lets it undo what a whole stay has corrected or removed. It also needs a
-    /// time to change a cell whose correction a dated load has made or repeated.
+    /// time to change an hour that a dated load has sent, or a cell whose correction a whole stay has
+    /// repeated.
     pub fn admits(&self, hour: u32, new: Option<&Row>, time_ms: Option<u64>) -> bool {
         if self.is_removed {
             return is_later(time_ms, self.latest_ms);
@@ -343,8 +356,9 @@ impl Guard<'_> {
             stored_ms = stored_ms.max(self.times.of_label(hour));
         }
         let dated_cells = self.chart.corrected_cells(self.encounter, hour).dated;
-        let may_be_retry = time_ms.is_none() && dated_cells & changed_cells(held, new) != 0;
-        may_replace(time_ms, stored_ms, undoes_revision || may_be_retry)
+        let needs_time = self.chart.is_stated(self.encounter, hour)
+            || dated_cells & changed_cells(held, new) != 0;
+        (time_ms.is_some() || !needs_time) && may_replace(time_ms, stored_ms, undoes_revision)
     }
 }
 

@@ -82,7 +82,7 @@ fn a_table_without_a_time_corrects_all_but_what_a_whole_stay_has_revised() {
 #[test]
 fn a_correction_without_a_time_is_newer_than_every_table_from_before_it_arrived() {
     let chart = &mut Chart::default();
-    table(chart, &rows(&[(1, 250.0)]), at(10));
+    table(chart, &rows(&[(1, 250.0)]), at(None));
     assert_eq!(table(chart, &rows(&[(1, 80.0)]), at(None)), (1, 0));
     assert_eq!(table(chart, &rows(&[(1, 250.0)]), at(10)), (0, 1));
 }
@@ -101,8 +101,27 @@ fn what_a_dated_table_has_replaced_does_not_return_without_a_time() {
         }
         table(chart, &new, at(NOW_MS));
         assert_eq!(table(chart, &old, at(None)), (0, 3));
-        assert_eq!(table(chart, &rows(&[(2, 85.0)]), at(None)), (1, 0));
+        assert_eq!(table(chart, &rows(&[(2, 85.0)]), at(None)), (0, 1));
         assert_eq!(table(chart, &old, at(NOW_MS + 1)), (3, 0));
+    }
+}
+
+#[test]
+fn a_table_without_a_time_changes_no_hour_that_a_dated_one_has_sent() {
+    let (sent, others) = (
+        rows(&[(1, 80.0), (2, NONE), (3, 82.0)]),
+        labelled(&[(1, 180.0), (2, 81.0), (3, 82.0), (4, 83.0)], Some(3)),
+    );
+    for times in [&[Some(10)][..], &[None, Some(10)], &[Some(10), None]] {
+        let chart = &mut Chart::default();
+        for &time_ms in times {
+            table(chart, &sent, at(time_ms));
+        }
+        let taken = chart.take_rows(STAY, &others, at(None));
+        assert_eq!((taken.rows_changed, taken.rows_left_out), (1, 3));
+        assert!(taken.needs_time);
+        assert_eq!(table(chart, &rows(&[(4, 84.0)]), at(None)), (1, 0));
+        assert_eq!(table(chart, &others[..3], at(11)), (3, 0));
     }
 }
 
@@ -331,9 +350,8 @@ fn an_hour_that_the_machine_knows_to_be_the_later_is_not_disputed() {
     assert!(!is_disputed(&[1], false) && !is_disputed(&[2, 1], false));
 }
 
-/// A known issue: see `journal/correction_is_dropped_after_a_clock_went_back.md`.
 #[test]
-#[should_panic(expected = "the hour is disputed")]
 fn a_clock_that_went_back_drops_no_correction_after_a_lost_disk_and_a_reboot() {
-    assert!(is_disputed(&[], true), "the hour is disputed");
+    assert!(is_disputed(&[], true));
+    assert!(!is_disputed(&[1], true));
 }

@@ -1,6 +1,6 @@
 //! `tamsin missing`.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use tamsin_client::shapes::IDS_MAX;
 use tamsin_client::{Client, retry, retry_change};
 use tamsin_records::PatientId;
@@ -15,7 +15,8 @@ use crate::target::{PATIENCE, Target};
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   tamsin missing net/site-1 --file everyone.txt > resend.txt
-  tamsin missing net/site-1 MRN-0012345 --write-off")]
+  tamsin missing net/site-1 MRN-0012345 --write-off
+  tamsin missing net/site-1 --file everyone.txt --leave-out-others")]
 pub struct Args {
     #[command(flatten)]
     target: Target,
@@ -30,6 +31,10 @@ pub struct Args {
     /// Give up what is missing of anyone
     #[arg(long, conflicts_with_all = ["patients", "file", "write_off"])]
     write_off_all: bool,
+    /// The file has everyone whom the hospital knows. Take out of the model whoever an early release
+    /// stored under any other id, since no erasure may reach them. Their records are kept
+    #[arg(long, requires = "file", conflicts_with_all = ["write_off", "write_off_all"])]
+    leave_out_others: bool,
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -41,6 +46,7 @@ pub async fn run(args: Args) -> Result<()> {
     };
     let mut written_off = 0;
     match patients {
+        Some(patients) if args.leave_out_others => return leave_out_others(&site, &patients).await,
         Some(patients) if !args.write_off => return list(&site, &patients).await,
         Some(patients) => {
             for some in patients.chunks(IDS_MAX) {
@@ -50,6 +56,27 @@ pub async fn run(args: Args) -> Result<()> {
         None => written_off = retry_change(PATIENCE, || site.write_off(None)).await?,
     }
     println!("Wrote off the missing records of {written_off} patients.");
+    Ok(())
+}
+
+async fn leave_out_others(site: &Client, patients: &[PatientId]) -> Result<()> {
+    let mut held = 0;
+    for some in patients.chunks(IDS_MAX) {
+        held += retry(PATIENCE, || site.name_known(some, false)).await?.held;
+    }
+    ensure!(
+        held > 0,
+        "nobody was left out, because {} holds none of these patients; check that the file has the \
+         ids under which their records were loaded",
+        site.name()
+    );
+    let others = retry_change(PATIENCE, || site.name_known(&[], true)).await?;
+    println!(
+        "{} holds {held} of these patients. {} others, whom no id explains, are out of the model \
+         until a load or this command names them.",
+        site.name(),
+        others.left_out
+    );
     Ok(())
 }
 

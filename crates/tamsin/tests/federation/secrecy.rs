@@ -339,6 +339,7 @@ async fn a_token_opens_what_its_role_allows_until_it_is_revoked() -> Result<()> 
         "/v1/recovery",
         "/v1/systems",
         "/v1/records/write-off",
+        "/v1/records/known",
         "/v1/workers/write-off",
     ];
     for (method, path, guarded) in routes(admin).await? {

@@ -24,10 +24,12 @@ use crate::resources::Resources;
 use crate::scheduler::batch::ErasureBatch;
 use crate::scheduler::{CandidateSample, Scheduler};
 use crate::settings::Settings;
+use crate::spellings::StayKeys;
 use crate::status::{ChainEntry, Status};
 use crate::stays::{NamedStay, OldStays, Removal, StoredStay, backdated};
 use crate::train::lineages::TrainingPlans;
 use crate::training_plan::TrainingPlan;
+use crate::unique_ids::Clash;
 
 /// A site's records, checkpoints and training threads. Dropping it stops the slices under way, and
 /// waits for that.
@@ -157,8 +159,8 @@ impl Engine {
 
     /// Notes the encounter's id by which a request has named a patient's stored `stay`.
     pub fn name_stay(&self, patient: Pseudonym, encounter: &str, stay: Pseudonym) {
-        let aliases = self.resources.aliases(patient, encounter, stay);
-        self.resources.named_aliases.note(stay, aliases);
+        let keys = self.resources.other_keys(patient, encounter, stay);
+        self.resources.named_aliases.note(stay, keys);
     }
 
     /// For each of these stays that is not erased yet, the other keys that its erasure must take along.
@@ -297,6 +299,12 @@ impl Engine {
         self.loader.visits.claim(&self.resources, stays)
     }
 
+    /// Those of a load's stays, each a place in it with a patient and an encounter's id, whose encounter
+    /// another patient has. Every load of this process must ask, and be stored before the next one does.
+    pub fn clashes(&self, stays: &[(usize, Pseudonym, String)]) -> Result<Vec<Clash>, Error> {
+        self.loader.unique_ids.clashes(&self.resources, stays)
+    }
+
     /// Checks the next few megabytes of records, and says how many bytes that was. What is damaged
     /// is restored from the mirror, or else dropped from training and reported.
     pub fn scrub(&self, scrub: &mut Scrub) -> Result<u64, Error> {
@@ -344,12 +352,21 @@ impl Engine {
         self.resources.store.index.read().unexplained
     }
 
+    /// Who those patients are.
+    pub fn unexplained(&self) -> BTreeSet<Pseudonym> {
+        let index = self.resources.store.index.read();
+        let entries = index.entries.iter();
+        let unexplained = entries.filter(|(_, entry)| entry.has_unexplained_rows());
+        unexplained.map(|(&patient, _)| patient).collect()
+    }
+
     /// How many intact records of a patient are held.
     pub fn records(&self, pseudonym: Pseudonym) -> u32 {
         self.resources.records(pseudonym)
     }
 
-    /// How many of these hours, which are listed by encounter, the patient has no record of.
+    /// How many of these hours, which are listed by encounter, the patient has no record of. Those of
+    /// an erased stay do not count.
     pub fn count_new_hours(
         &self,
         pseudonym: Pseudonym,
@@ -359,12 +376,15 @@ impl Engine {
         let chart = frame
             .map(|frame| frame.chart_with_history())
             .unwrap_or_default();
+        let keys = StayKeys::of(&self.resources, pseudonym, [&chart]);
         let count_new = |(encounter, mut hours): (String, BTreeSet<u32>)| {
-            let encounter = self.resources.secret.encounter(pseudonym, &encounter);
-            for row in chart.stays.get(&encounter).into_iter().flatten() {
+            let Some(key) = keys.for_load(&encounter) else {
+                return hours.len();
+            };
+            for row in chart.stays.get(&key).into_iter().flatten() {
                 hours.remove(&row.hour);
             }
-            hours.len()
+            if keys.is_erased(key) { 0 } else { hours.len() }
         };
         Ok(stays.into_iter().map(count_new).sum())
     }

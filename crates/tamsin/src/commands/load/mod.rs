@@ -47,7 +47,7 @@ const UNFINISHED: &str = "the load is unfinished; it is safe to run again";
 /// site of that name, and the command exits with 4 if a file is left over. A FHIR Patient's identifiers are linked first, so that erasing any of them
 /// erases the patient; with an admin's token, their systems are declared if they are new. The
 /// command exits with 4 if one of those links is a draft or stays withdrawn. It also does if a stay of
-/// a table is now stored under two patients.
+/// a table has come under two patients.
 ///
 /// It first shows what it has read: records, septic stays, and what is missing or out of range. It
 /// refuses a large load whose labels or units are grossly implausible.
@@ -225,7 +225,7 @@ pub fn run(args: Args) -> Result<()> {
     ensure!(
         !duplicated.contains(&true),
         Exit::NeedsAttention(
-            "the records were loaded, but some stays are now stored under two patients".into()
+            "the load has finished, but some stays have come under two patients".into()
         )
     );
     Ok(())
@@ -245,7 +245,9 @@ fn report(total: LoadReply, json: bool) -> Result<()> {
             "{stored} records stored, {unchanged} unchanged, {suppressed} suppressed because the patient or the stay was erased."
         );
         if left_out > 0 {
-            println!("{left_out} records left out because they were removed or are outdated.");
+            println!(
+                "{left_out} records left out because they were removed, may be outdated or are another patient's."
+            );
         }
     }
     Ok(())

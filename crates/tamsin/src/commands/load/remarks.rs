@@ -18,6 +18,8 @@ pub struct Remarks {
     left_out: Vec<u64>,
     /// The same for each stay that the site also has under another patient.
     duplicated: Vec<u64>,
+    /// The same for each stay that it has refused, because another patient has that encounter.
+    under_another_patient: Vec<u64>,
 }
 
 impl Remarks {
@@ -32,32 +34,48 @@ impl Remarks {
     /// Takes the reply to the request that had all the records which were counted since the last.
     pub fn end_request(&mut self, reply: &RecordsReply) {
         let number = |row: &u64| self.records_sent + row.saturating_sub(1);
-        self.left_out
-            .extend(reply.stays_left_out.iter().map(number));
+        let refused = &reply.under_another_patient;
+        let left_out = reply.stays_left_out.iter();
+        let outdated = left_out.filter(|row| refused.binary_search(row).is_err());
+        self.left_out.extend(outdated.map(number));
+        self.under_another_patient
+            .extend(refused.iter().map(number));
         self.duplicated
             .extend(reply.stays_duplicated.iter().map(number));
         self.records_sent = self.records_read;
     }
 
     pub fn has_duplicates(&self) -> bool {
-        !self.duplicated.is_empty()
+        !self.duplicated.is_empty() || !self.under_another_patient.is_empty()
     }
 
     /// What to tell the user.
     pub fn messages(&self) -> Vec<String> {
         let left_out = format!(
-            "Records or dates of admission of {} stays were NOT stored, because the site has newer \
-             ones, or another load has removed or corrected them. If yours are newer, give their \
-             time with --as-of.",
+            "Records or dates of admission of {} stays were NOT stored, because the site has ones \
+             that may be newer: a load with a time has sent them, or another load has removed or \
+             corrected them. If yours are newer, load them again with --as-of and the time at which \
+             they were extracted.",
             self.left_out.len()
         );
         let duplicated = format!(
-            "{} stays are ALSO STORED UNDER ANOTHER PATIENT, with the same encounter id and first \
-             measurements. Erasing one patient leaves the other's copy. Remove the wrong one: see \
+            "{} stays are ALSO STORED UNDER ANOTHER PATIENT, with the same encounter id. \
+             Erasing one patient leaves the other's copy. Remove the wrong one: see \
              \"One stay under two patients\" in the reference on records.",
             self.duplicated.len()
         );
-        let kinds = [(left_out, &self.left_out), (duplicated, &self.duplicated)];
+        let refused = format!(
+            "{} stays were NOT stored, because ANOTHER PATIENT HAS THEIR ENCOUNTER ID. If a stay has \
+             moved to its right patient, have the old copy erased with `tamsin erase SITE \
+             WRONG-PATIENT --stay ID`, and load it again. If two patients may share an id, take \
+             unique_encounter_ids out of site.toml.",
+            self.under_another_patient.len()
+        );
+        let kinds = [
+            (left_out, &self.left_out),
+            (duplicated, &self.duplicated),
+            (refused, &self.under_another_patient),
+        ];
         let found = kinds.into_iter().filter(|(_, stays)| !stays.is_empty());
         found
             .map(|(text, stays)| text + &self.places(stays))

@@ -1,13 +1,7 @@
-"""A misfiled stay with the date 2026-01-02 is removed by a row that has the corrected date 2026-01-03. The
-disk is lost, and all three loads are sent again, the removal first. `records_missing` stays true.
-The runbook's remedy, to send the removal once more with the stay's date, does not end it either.
+"""A misfiled stay with the date 2026-01-02 is removed by a row that has the corrected date 2026-01-03. The disk is lost, and all three
+loads are sent again, the removal first. `records_missing` must end once the removal is sent with the confirmed date (promise 171).
 
-Promise 171 (in any order).
-Cause: `take_date` (store/src/dates.rs, 1c2b2d5b) keeps the FIRST date that a resend states for a removed
-stay, while the lost chart had ignored the removal's date.
-Right: the alarm ends once the confirmed date has been stated.
-
-d5d8d780 has it too. With `control`, the removal has the first date."""
+With `control`, the removal has the first date."""
 
 import shutil
 import sys
