@@ -1,7 +1,7 @@
 # What a preview gives away
 
 *Overturned in part: a review now says whose number each linked identifier is, and a late link's draft names the hospitals that hold it, since
-an officer had to approve it blind. Opening such a draft is in the audit trail.*
+an officer had to approve it blind. Opening such a draft is in the audit trail. A list's review also [names each hospital that loses ten patients or more](a-list-says-whom-it-found.md).*
 
 **The problem.** `P000016`, typed for `p000016`, erased nobody and showed a green "Complete". The old preview could not have warned of
 it: it knew only this hospital's records, so a typing error looked the same as a patient of another hospital. The officer must learn,

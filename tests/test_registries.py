@@ -28,6 +28,12 @@ def client(net: Federation, token: str | None = None) -> tamsin.Client:
     return tamsin.Client(net.url("site-1"), token=token, ca=net.folder / "ca.pem", patience=PATIENCE_SECONDS)
 
 
+def holding(net: Federation) -> Federation:
+    """Starts it with enough patients that each list here matches somebody."""
+    net.start().load("site-1", ids(0, 70))
+    return net
+
+
 def counts(difference: tamsin.ListDifference) -> tuple[int, int, int]:
     return difference.listed, difference.joined, difference.left
 
@@ -84,7 +90,7 @@ def test_only_the_difference_is_requested_and_those_who_left_wait_through_a_lost
 
 
 def test_a_doubtful_list_is_refused_whole(federation: Callable[..., Federation]) -> None:
-    net = federation(1).start()
+    net = holding(federation(1))
     site = client(net)
     registry = site.registry(NAME)
     registry.send(ids(0, 100), first=True)
@@ -115,7 +121,7 @@ def test_a_list_that_needs_a_second_person_waits_in_one_draft_and_returns_if_tha
     net = federation(1)
     with open(net.folder / "site-1/site.toml", "a") as settings:
         settings.write("\n[approval]\nabove = 5\n")
-    net.start()
+    holding(net)
     admin, registry = client(net), client(net, token_of(net, "feed")).registry(NAME)
 
     def drafts_after_sending() -> list[str]:
@@ -141,8 +147,7 @@ def test_an_interrupted_list_is_trouble_until_it_is_sent_again_and_then_costs_on
     hub_settings = net.folder / "hub-1/hub.toml"
     generous = hub_settings.read_text()
     hub_settings.write_text(f"site_quota_mib = 1\n{generous}")
-    net.start()
-    site = client(net)
+    site = client(holding(net))
     site.registry(NAME).send(ids(0, 100), first=True)
 
     def is_refused_for_its_quota() -> bool:
@@ -170,7 +175,7 @@ def test_requests_that_the_ledger_has_lost_are_trouble_until_the_next_list_makes
     net = federation(1)
     settings = net.folder / "site-1/site.toml"
     settings.write_text(f'mirror = "{net.folder / "mirror"}"\n' + settings.read_text())
-    net.start()
+    net.start().load("site-1", ids(0, 1))
     client(net).registry(NAME).send(ids(0, 10), first=True)
     nodes = ["hub-1", "site-1"]
     for node in nodes:
@@ -198,7 +203,7 @@ def test_requests_that_the_ledger_has_lost_are_trouble_until_the_next_list_makes
 
 
 def test_at_a_terminal(federation: Callable[..., Federation], tmp_path: Path) -> None:
-    net = federation(2).start()
+    net = holding(federation(2))
     site, weeks = net.folder / "site-1", [tmp_path / "week-1.csv", tmp_path / "week-2.csv"]
     rows = "".join(f"{patient};Müller\r\n" for patient in ids(0, 50))
     weeks[0].write_bytes(f"patient_id;Surname\r\n{rows}".encode("utf-16"))
@@ -221,7 +226,7 @@ def test_at_a_terminal(federation: Callable[..., Federation], tmp_path: Path) ->
 
 
 def test_in_the_console(page: Page, federation: Callable[..., Federation]) -> None:
-    net = federation(1).start()
+    net = holding(federation(1))
 
     def choose(label: str, patients: list[str]) -> None:
         file = {"name": "list.csv", "mimeType": "text/csv", "buffer": "\n".join(patients).encode()}
@@ -258,7 +263,7 @@ def limited(federation: Callable[..., Federation], more: str = "") -> Federation
     net = federation(1)
     with open(net.folder / "site-1/site.toml", "a") as settings:
         settings.write(f"\n[approval]\nabove = 3\n{more}")
-    return net.start()
+    return holding(net)
 
 
 def review_list(page: Page, patients: list[str]) -> None:
@@ -296,7 +301,7 @@ def test_a_patient_in_a_draft_is_not_called_erased_and_a_stale_review_erases_nob
 
 
 def test_a_link_that_the_review_did_not_show_erases_nobody(page: Page, federation: Callable[..., Federation]) -> None:
-    net = federation(1).start()
+    net = holding(federation(1))
     sign_in(page, net, token_of(net, "ann"))
     press(page, "link", "Registries")
     review_list(page, ids(0, 1))
@@ -314,7 +319,7 @@ def test_a_link_that_the_review_did_not_show_erases_nobody(page: Page, federatio
 def test_each_list_names_the_drafts_of_identifiers_that_are_linked_to_its_patients(
     federation: Callable[..., Federation],
 ) -> None:
-    net = federation(1).start()
+    net = holding(federation(1))
     site = client(net)
     site.link([ids(0, 2)])
     reply = net.persist("site-1", "/v1/erasures", json={"patient_ids": ids(0, 1), "reviewed": []})
@@ -327,7 +332,7 @@ def test_each_list_names_the_drafts_of_identifiers_that_are_linked_to_its_patien
 def test_a_list_that_is_sent_again_says_what_the_first_try_did_and_keeps_no_listed_id(
     federation: Callable[..., Federation],
 ) -> None:
-    registry = client(federation(1).start()).registry(NAME)
+    registry = client(holding(federation(1))).registry(NAME)
     for patients in ids(0, 4), ids(2, 7), ids(2, 7):
         difference = registry.send(patients, first=True)
     with pytest.raises(tamsin.TamsinError, match="not hold a patient's id"):
@@ -398,5 +403,6 @@ def test_a_review_holds_for_the_rest_of_its_interrupted_list_and_for_nobody_else
 
 def test_sorted_ids_in_two_groups_are_no_row_numbers_in_python(federation: Callable[..., Federation]) -> None:
     net, patients = federation(1).start(), [f"{number} 010180" for number in range(1_237, 7_237, 100)]
+    net.load("site-1", patients[:1])
     client(net).registry(NAME).send(patients, first=True)
     assert all(are_erased(net, patients))

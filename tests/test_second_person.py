@@ -52,6 +52,7 @@ def test_a_departure_waits_again_once_the_draft_that_brought_her_back_is_cancell
     federation: Callable[..., Federation],
 ) -> None:
     net = limited(federation(1), above=2)
+    net.load("site-1", ["bert"])
     registry = tamsin.Client.from_cluster(net.folder).registry("opt-out")
     registry.send(["anna", "bert"], first=True)
     registry.send(["bert"])
@@ -67,6 +68,7 @@ def test_a_cancelled_draft_makes_no_departure_of_a_patient_who_has_since_returne
     federation: Callable[..., Federation],
 ) -> None:
     net = limited(federation(1), above=3)
+    net.load("site-1", ["bert"])
     registry = tamsin.Client.from_cluster(net.folder).registry("opt-out")
     registry.send(["anna", "bert"], first=True)
     registry.send(["bert"])

@@ -4,6 +4,7 @@
 import { callout, count, facts, fold, h, moment, openDialog, paged, plural, show, table } from "./dom.js";
 import { caseOf, link, person } from "./erasure.js";
 import { listFields, owner, preview, previewStay } from "./list.js";
+import { largeShare, sentence, shares, unmatched } from "./reach.js";
 import { receiptsButton } from "./receipts.js";
 import { hasRole } from "./sign-in.js";
 import { ask, attempt, hospitalName, session } from "./site.js";
@@ -22,10 +23,17 @@ export const LINKED_HEADINGS = ["Whose number", "Linked by", "Link sent from"];
 export const linkedCells = ({ system, linked_by, linked_at_site }) =>
   [systemName(system), linked_by ? person(linked_by) : h("span.note", "not known here"), hospitalName(linked_at_site)];
 
+/** Nothing for a draft that is no more than its title says. */
+export const whyItWaits = ({ is_batch, why_drafted }) =>
+  is_batch ? h("p", "These stays are past this hospital's limit on their age, and leave only once a second person has approved.")
+    : why_drafted && h("p", h("strong.bad", sentence(why_drafted)));
+
 export function particulars(draft) {
   const systems = new Set((draft.linked ?? []).map(({ system }) => systemName(system)));
   return facts({
     "Case reference": isList(draft) && caseOf(draft),
+    "Admitted before": draft.admitted_before,
+    "Held": draft.reach && !draft.is_of_stays && `${count(draft.reach.held)} of ${count(draft.named)}`,
     "Links add": isList(draft) && draft.patients > draft.named && plural(draft.patients - draft.named, "identifier"),
     "Earlier request": draft.linked_to && link(draft.linked_to),
     "Whose number": !isList(draft) && [...systems].join(", "),
@@ -59,7 +67,9 @@ export function openDraft(id, approved) {
     const mayApprove = hasRole(session.caller, "erase") && !isOwnList;
     body.replaceChildren(...h("div",
       earlier && change(earlier, draft),
-      h("h3", titleOf(draft)), particulars(draft), linkedIdentifiers(draft, earlier),
+      h("h3", titleOf(draft)), whyItWaits(draft), particulars(draft),
+      draft.reach && draft.named > 1 && [unmatched(draft.reach), largeShare(draft.reach), shares(draft.reach)],
+      linkedIdentifiers(draft, earlier),
       mayApprove && [
         draft.is_of_stays ? fold("Check it against a stay's ids", stayComparison(draft))
           : fold(isList(draft) ? "Check it against your copy of the list" : "Check it against an id that you have", comparison(draft, patientIds)),

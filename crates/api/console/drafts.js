@@ -2,7 +2,7 @@
 // A draft is not a request. It has no request's colours, and only a link's draft has a deadline.
 
 import { PAGE_SIZE, callout, count, h, openDialog, pager, show } from "./dom.js";
-import { isList, openDraft, particulars, titleOf } from "./draft.js";
+import { isList, openDraft, particulars, titleOf, whyItWaits } from "./draft.js";
 import { person } from "./erasure.js";
 import { approveMany, cancelMany } from "./many-drafts.js";
 import { hasRole } from "./sign-in.js";
@@ -76,7 +76,7 @@ function card(draft, caller, decided, tick) {
   const button = (kind, label, open) => h(kind, { "data-key": `${label} ${draft.id}`, onclick: () => open(draft, decided) }, label);
   return h("section.card.draft.stack", { "aria-label": titleOf(draft) },
     h("div.heading", h("h2", titleOf(draft)), draftMark()),
-    h("p", draft.approved_by ? [person(draft.approved_by), " approved it, but the network did not confirm. Approve it again to finish."] : why),
+    draft.approved_by ? h("p", person(draft.approved_by), " approved it, but the network did not confirm. Approve it again to finish.") : whyItWaits(draft) ?? h("p", why),
     particulars(draft),
     h("div.actions",
       mayErase && !isOwn ? button("button.primary", "Approve…", approve) : button("button", "Open…", approve),
@@ -89,9 +89,19 @@ function cancel(draft, decided) {
   const message = h("p.error", { role: "alert" });
   const onclick = attempt(message, async () => {
     await ask(`/v1/drafts/${draft.id}/cancel`, {});
-    decided("empty", "The draft is cancelled, and nothing was erased");
+    decided("empty", "The draft is cancelled, and nothing was erased",
+      draft.is_batch && h("p", "The limit is suspended. Set it again under ", h("a", { href: "#erase/retention" }, "How long stays are kept"), "."));
   });
   openDialog(`Cancel: ${titleOf(draft).toLowerCase()}`, h("div.confirm",
-    h("p", isList(draft) ? "These patients' records are kept. The list can be sent again." : "Any records under this identifier are kept. Do this if the link is wrong."),
-    h("button.danger", { onclick }, "Cancel the draft"), message));
+    h("p", consequence(draft)),
+    h("button.danger", { onclick }, draft.is_batch ? "Cancel the draft and suspend the limit" : "Cancel the draft"), message));
+}
+
+function consequence(draft) {
+  if (draft.is_batch) {
+    return [h("strong", "This suspends the whole limit on the age of stays. "),
+      "These stays are kept, any other batch that waits is withdrawn, and no stay leaves until somebody sets the limit again."];
+  }
+  if (!isList(draft)) return "Any records under this identifier are kept. Do this if the link is wrong.";
+  return `These ${draft.is_of_stays ? "stays'" : "patients'"} records are kept. The list can be sent again.`;
 }

@@ -5,6 +5,7 @@ import { LINKED_HEADINGS, draftLink, linkedCells } from "./draft.js";
 import { notFoundHint } from "./erasure.js";
 import { follow, followDraft, requestCells, rowAndId } from "./follow.js";
 import { listFields, owner, preview, send } from "./list.js";
+import { largeShare, shares, unmatched } from "./reach.js";
 import { receiptsButton } from "./receipts.js";
 import { retentionPage } from "./retention.js";
 import { attempt, hospitalName } from "./site.js";
@@ -93,7 +94,7 @@ const linksOf = (patients) => patients.flatMap((patient) => (patient.linked ?? [
 const forecastOf = ({ forecast, all_stays_erased, hospitals, identifiers }) =>
   (forecast === "found" && all_stays_erased && hospitals === 1 && identifiers === 1 ? "emptied" : forecast);
 
-function review(page, { patients, unknown_sites, needs_approval }) {
+function review(page, { patients, unknown_sites, needs_approval, reach }) {
   const [found, emptied, missing, repeated] = ["found", "emptied", "not_found", "already_requested"]
     .map((forecast) => patients.filter((patient) => forecastOf(patient) === forecast));
   const withLinks = patients.filter(linked);
@@ -109,9 +110,12 @@ function review(page, { patients, unknown_sites, needs_approval }) {
       tile("With linked identifiers", count(withLinks.length), "erased under every one of them")),
     unknown_sites.length > 0 && callout("warn", `It is not known who has records at ${unknown_sites.map(hospitalName).join(", ")}`,
       h("p", "Anyone on this list may, even those shown as not found. The requests will stay open until that is known.")),
+    patients.length > 1 && unmatched(reach),
+    largeShare(reach),
     missing.length > 0 && notFound(page, missing, patients.filter((patient) => patient.forecast !== "not_found")),
     section("Each of their stays has been erased already", emptied, ["Row", "Patient"], rowAndId,
       h("p.note", "No records are left to delete. Erasing these patients also keeps out any that are sent later.")),
+    patients.length > 1 && shares(reach),
     owners(page, patients),
     section("Linked identifiers, which are erased too", linksOf(patients), ["Row", "Linked to", ...LINKED_HEADINGS],
       ({ patient, other }) => [...rowAndId(patient), ...linkedCells(other)]),
@@ -169,7 +173,7 @@ function confirmation(page, patients, needsApproval) {
       await send("/v1/erasures", patients, { reference: page.reference, reviewed, draft_only: needsApproval });
     } catch (error) {
       if (error.problem?.draft) return sent(page, (next) => followDraft(next, patients, error.problem.draft));
-      throw error.status < 500 ? error : new Error(`${error.message}. The list may or may not have been accepted, and it is safe to press again`, { cause: error });
+      throw error;
     }
     sent(page, (next) => follow(next, patients));
   });

@@ -3,6 +3,7 @@
 import { callout, count, h, minute, openDialog, paged, plural, show, table, tile } from "./dom.js";
 import { LINKED_HEADINGS, linkedCells } from "./draft.js";
 import { link, person } from "./erasure.js";
+import { largeShare, sentence, shares, unmatched } from "./reach.js";
 import { hasRole } from "./sign-in.js";
 import { ask, attempt, hospitalName, keepFresh, session } from "./site.js";
 import { emptier, keep } from "./typed.js";
@@ -29,11 +30,11 @@ export function showDepartureCount(departures) {
 export function registriesPage(signal, caller) {
   const [overview, names] = [h("section.card", { "aria-label": "Registries" }), h("datalist", { id: "registry-names" })];
   const mayErase = hasRole(caller, "erase");
-  const row = ({ name, listed, departures, drafts, received_at, sent_by, state }) => [
+  const row = ({ name, listed, departures, drafts, received_at, sent_by, state, trouble }) => [
     name,
     count(listed),
     [minute(received_at), person(sent_by)],
-    [STATES[state], drafts.length > 0 && [", but ", h("a", { href: "#drafts" }, `${plural(drafts.length, "draft")} must be approved`)]],
+    [STATES[state], drafts.length > 0 && [", but ", h("a", { href: "#drafts" }, `${plural(drafts.length, "draft")} must be approved`)], trouble && h("p", h("strong.bad", "Trouble: "), sentence(trouble))],
     departures > 0 ? h("button", { "data-key": name, onclick: () => showDepartures(name, mayErase) }, `Show ${plural(departures, "patient")}`) : "Nobody",
   ];
   keepFresh(signal, async () => {
@@ -63,8 +64,8 @@ function listForm() {
     const send = (more) => sendFile(route(registry, `list?${new URLSearchParams({ ...options, ...more })}`), bytes);
     const shown = await send({ dry_run: true });
     if (edits !== editsBefore) throw new Error("the form was changed meanwhile, so review it again");
-    outcome.replaceChildren(confirmation(shown, options.first, async () => {
-      outcome.replaceChildren(result(await send({ replace: shown.needs_replace, review: shown.forecast.review })));
+    outcome.replaceChildren(confirmation(shown, options.first, async (allow_unmatched) => {
+      show(outcome, result(await send({ replace: shown.needs_replace, review: shown.forecast.review, allow_unmatched })));
       emptyForm();
     }));
     outcome.scrollIntoView({ block: "nearest" });
@@ -84,13 +85,23 @@ function listForm() {
   return [form, outcome];
 }
 
-function confirmation({ listed, joined, left, needs_replace, systems, unused_columns, forecast: { linked, linked_total } }, isFirst, take) {
+function confirmation({ listed, joined, left, reach, why_drafted, needs_replace, systems, unused_columns, forecast }, isFirst, take) {
+  const { linked, linked_total, needs_approval } = forecast;
   const message = h("p.error", { role: "alert" });
+  const isChecked = h("input", { type: "checkbox" });
+  const [kind, label] = !joined ? ["primary", "Take the list"]
+    : needs_approval ? ["primary", `Send ${plural(joined, "patient")} for approval`]
+      : ["danger", reach.held ? `Erase ${plural(reach.held, "patient")}` : `Erase ${plural(joined, "id")} that nobody holds`];
   return h("section.card.stack", { "aria-label": "How the list differs" },
     h("div.tiles",
       tile("On the list", count(listed), "without repeats"),
-      tile("New", count(joined), "will be erased, which cannot be undone", joined ? "warn" : "plain"),
+      tile("New", count(joined), needs_approval ? "will wait for a second person" : "their ids will be blocked for good"),
+      tile("Held", count(reach.held), !reach.held ? "of the new ones" : `of the new ones; ${needs_approval ? "erased only once that is approved" : "will be erased, which cannot be undone"}`, reach.held ? "warn" : "plain"),
       tile("Left", count(left), "wait for a decision; no erasure is undone")),
+    unmatched(reach, h("label.choice", isChecked, " I have checked the ids, and they are right")),
+    largeShare(reach), shares(reach),
+    needs_approval && h("p", h("strong", "A second person must approve this list. "), "Until then it is only a draft."),
+    why_drafted && callout("warn", "Patients of an earlier list go on waiting", h("p", sentence(why_drafted))),
     isFirst && callout("warn", "This is a new registry", h("p", "This hospital has had no list under that name, so everybody on this one is new.")),
     needs_replace && callout("bad", "This may be the wrong file", h("p", "It lacks most of this registry's last list. Check that it is the right file, and that it is whole.")),
     linked_total > 0 && callout("warn", "Linked identifiers are erased too",
@@ -98,20 +109,21 @@ function confirmation({ listed, joined, left, needs_replace, systems, unused_col
       paged(linked, LINKED_HEADINGS, linkedCells).element),
     Object.entries(systems).map(([system, ids]) => h("p.note", `${plural(ids, "new id")} taken for ${system === "shared" ? "numbers that all hospitals share" : `numbers of ${hospitalName(system)}`}.`)),
     unused_columns.length > 0 && h("p.note", `Columns not used: ${unused_columns.join(", ")}.`),
-    h("div.actions", h(joined ? "button.danger" : "button.primary", { onclick: attempt(message, take) }, joined ? `Erase ${plural(joined, "patient")}` : "Take the list")),
+    h("div.actions", h(`button.${kind}`, { onclick: attempt(message, () => take(isChecked.checked)) }, label)),
     message);
 }
 
-function result({ joined, left, drafts, last_change: last }) {
-  if (drafts.length) {
-    return callout("warn", "Some patients are not being erased yet",
-      h("p", "They, or identifiers that are linked to them, wait for a decision in ", h("a", { href: "#drafts" }, plural(drafts.length, "draft")), "."));
-  }
+function result({ joined, left, reach, drafts, why_drafted, last_change: last }) {
+  const held = joined > 0 && h("p", `Held by a hospital: ${count(reach.held)} of the ${plural(joined, "new id")}.`);
+  const waiting = drafts.length > 0 && callout("warn", "Some patients are not being erased yet",
+    h("p", "They, or identifiers that are linked to them, wait for a decision in ", h("a", { href: "#drafts" }, plural(drafts.length, "draft")), "."),
+    why_drafted && h("p", sentence(why_drafted)), held);
+  if (waiting || reach.trouble) return [unmatched(reach, h("p", "Mend the list, and send it again.")), waiting, shares(reach)];
   const isAll = !last || (last.joined === joined && last.left === left);
-  return callout("good", "The list was taken", isAll
+  return [callout("good", "The list was taken", isAll
     ? h("p", `Erasure was requested for ${plural(joined, "patient")}, and ${count(left)} left the list.`)
     : h("p", "An earlier try or list did some or all of the work. Since ", minute(last.at),
-      `, erasure was requested for ${plural(last.joined, "patient")}, and ${count(last.left)} left the list.`));
+      `, erasure was requested for ${plural(last.joined, "patient")}, and ${count(last.left)} left the list.`), held), shares(reach)];
 }
 
 async function showDepartures(name, mayErase) {
@@ -122,19 +134,25 @@ async function showDepartures(name, mayErase) {
     await ask(route(name, "decisions"), { decision: "keep_erased", ids: departures.map(({ id }) => id) });
     await refresh();
   });
+  const standing = ({ not_erased, draft, never_held }) =>
+    not_erased ? h("strong", draft ? "Not erased: waits in a draft" : "Not erased")
+      : never_held ? h("span.chip.warn.outlined", "Nobody held this identifier") : h("span.chip", "Erasure requested");
   const row = (departure) => [
     departure.not_erased ? "None yet" : link(departure.id),
     patientIds.get(departure.id) ?? "",
     minute(departure.left_at),
-    departure.not_erased ? h("strong", departure.draft ? "Not erased: waits in a draft" : "Not erased") : mayErase && h("button", { "data-key": departure.id, onclick: keepErased([departure]) }, "Keep erased"),
+    standing(departure),
+    mayErase && !departure.not_erased && h("button", { "data-key": `Keep ${departure.id}`, onclick: keepErased([departure]) }, departure.never_held ? "Keep blocked" : "Keep erased"),
   ];
   async function refresh() {
     const { total, departures } = await ask(route(name, "departures"));
     if (!total) return list.replaceChildren(h("p.empty-list", "Nobody waits for a decision."));
-    const erased = departures.filter(({ not_erased }) => !not_erased);
-    const which = total > erased.length ? `${count(erased.length)} of ${count(total)}` : `all ${count(total)}`;
-    list.replaceChildren(paged(departures, ["Request", "Patient id", "Left", "Decision"], row).element);
-    if (mayErase && erased.length) list.append(h("div.actions", h("button.primary", { onclick: keepErased(erased) }, `Keep ${which} erased`)));
+    const [erased, blocked] = [false, true].map((kind) => departures.filter(({ not_erased, never_held }) => !not_erased && never_held === kind));
+    const keepAll = (some, how) => some.length > 0 && h("button.primary", { onclick: keepErased(some) },
+      `Keep ${total > some.length ? `${count(some.length)} of ${count(total)}` : `all ${count(total)}`} ${how}`);
+    list.replaceChildren(paged(departures, ["Request", "Patient id", "Left", "Status", "Decision"], row).element);
+    if (blocked.length) list.append(h("p.note", "Nothing was erased for an identifier that nobody held. It is only blocked, so that no record under it is stored later."));
+    if (mayErase) list.append(h("div.actions", keepAll(erased, "erased"), keepAll(blocked, "blocked")));
   }
   const findIds = attempt(message, async () => {
     const named = await sendFile(route(name, `departures/name?${new URLSearchParams({ ignore: ignore.value })}`), await bytesOf(file));

@@ -1,10 +1,12 @@
 // How long this hospital keeps its stays.
 
 import { callout, count, download, h, moment, paged, plural, show } from "./dom.js";
+import { draftLink } from "./draft.js";
 import { person } from "./erasure.js";
 import { ask, attempt, keepFresh, request } from "./site.js";
 
 const CERTIFICATES_PER_REQUEST = 32;
+const DRAFTS_SHOWN = 5;
 
 export function retentionPage(signal) {
   const [standing, result, history] = [h("div.stack.narrow"), h("div.stack.narrow"), h("div")];
@@ -16,8 +18,8 @@ export function retentionPage(signal) {
   };
   const lift = attempt(message, () => change({ years: null }));
   let batchCount = 0;
-  function draw({ limit, batches }) {
-    show(standing, describe(limit, lift));
+  function draw({ limit, batches, waiting = [] }) {
+    show(standing, describe(limit, lift), waiting.length > 0 && waitingBatches(waiting));
     // Drawing the table again would turn it back to its first page.
     if (batches.length === batchCount) return;
     batchCount = batches.length;
@@ -46,8 +48,16 @@ function describe(limit, lift) {
     h("p", { role: "status" }, `This hospital keeps each stay for ${plural(limit.years, "year")}, as `, person(limit.set_by), " decided on ", moment(limit.set_at), "."),
     limit.is_suspended && callout("warn", "No stay is leaving",
       h("p", "A batch's draft was cancelled, or the audit trail may have lost a later change of the limit. Set it again, or lift it.")),
+    limit.awaits_approval && !limit.is_suspended && h("p", "No stay leaves before a second person has approved a batch."),
     h("div.actions", h("button", { "data-key": "lift", onclick: lift }, "Lift the limit"), h("span.note", "That also withdraws any batch that waits for a second person.")),
   ];
+}
+
+function waitingBatches(waiting) {
+  const stays = waiting.reduce((sum, { named }) => sum + named, 0);
+  return callout("warn", "Waiting for a second person",
+    h("p", `Still held: ${plural(stays, "stay")} past the limit. Ask a colleague who may erase to approve them under `, h("a", { href: "#drafts" }, "Drafts"), "."),
+    h("div.actions", waiting.slice(0, DRAFTS_SHOWN).map(({ id }) => draftLink(id)), waiting.length > DRAFTS_SHOWN && `and ${waiting.length - DRAFTS_SHOWN} more`));
 }
 
 function review(years, { admitted_before, stays, records, patients, records_held, undated_records, needs_approval, review: shown }, change) {

@@ -20,21 +20,25 @@ export const isInDoubt = ({ text, matched_by, not_a_patient_id }) =>
 
 /** What was searched for and when, and the drafts that the result must not be read without. */
 export function preamble({ text, at, drafts }) {
-  const section = (title, way) => {
-    const some = drafts.filter(({ matched_by }) => matched_by === way);
+  const section = (title, isWanted) => {
+    const some = drafts.filter(isWanted);
     return some.length > 0 && callout("warn", title,
       h("p", "A draft erases nobody until it is approved. It is under ", h("a", { href: "#drafts" }, "Drafts"), " at the hospital that must decide it."),
       h("div.actions", some.slice(0, DRAFTS_SHOWN).map(({ id }) => draftLink(id)), some.length > DRAFTS_SHOWN && `and ${some.length - DRAFTS_SHOWN} more`));
   };
   return [
     h("p.note", "Searched for ", h("q", text), " on ", moment(at)),
-    section("This patient waits in a draft", "patient"),
-    section("This case is not finished: it waits in a draft", "reference"),
+    section("This patient waits in a draft", (draft) => draft.matched_by === "patient" && !draft.is_of_stays),
+    section("A single stay of this patient waits in a draft", (draft) => draft.matched_by === "patient" && draft.is_of_stays),
+    section("This case is not finished: it waits in a draft", (draft) => draft.matched_by === "reference"),
   ];
 }
 
 export function nothingFound(found) {
   const { drafts, erasures, not_a_patient_id } = found;
+  if (drafts.length && drafts.every((draft) => draft.matched_by === "patient" && draft.is_of_stays)) {
+    return "No erasure of the whole patient has been requested. The stay's request will be listed here once its draft is approved.";
+  }
   if (drafts.length) return "Its request will be listed here once the draft is approved.";
   if (erasures.length) {
     return ["No erasure has been requested for a patient with that id, or under that reference.",

@@ -7,6 +7,8 @@ const REFRESH_MS = 1000;
 const SLOW_MS = 4000;
 /** After this long without the beginning of an answer, the page gives up. */
 const PATIENCE_MS = 60_000;
+/** These take a body, but change nothing. So a failure leaves no doubt about what was done. */
+const QUESTIONS = /\/(preview|search|lookup|certificates|lists\/read|departures\/name)(\?|$)|[?&]dry_run=true/;
 export const FOREIGN_PAGE = "the site does not answer, and something in front of it sent a page of its own";
 
 // All tabs share a person's session. A tab that waits for a sign-in may have a list too.
@@ -40,6 +42,7 @@ export const session = {
 export async function request(path, body, token = session.token, patienceMs = PATIENCE_MS) {
   const [type, content] = body instanceof ArrayBuffer ? ["text/csv", body] : ["application/json", body && JSON.stringify(body)];
   const { caller } = session;
+  const isChange = Boolean(body) && !QUESTIONS.test(path);
   const patience = new AbortController();
   const timer = setTimeout(() => patience.abort(), patienceMs);
   const response = await fetch(path, {
@@ -50,17 +53,17 @@ export async function request(path, body, token = session.token, patienceMs = PA
     // The page that a gateway redirects to would pass for the site's confirmation.
     redirect: "error",
     signal: patience.signal,
-  }).catch(() => Promise.reject(Object.assign(new Error("the site does not answer"), { isUnconfirmed: Boolean(body) }))).finally(() => clearTimeout(timer));
+  }).catch(() => Promise.reject(Object.assign(new Error("the site does not answer"), { isUnconfirmed: isChange }))).finally(() => clearTimeout(timer));
   if (response.ok) {
     const isPage = /^text\/html/i.test(response.headers.get("Content-Type"));
-    if (isPage && !path.endsWith(".html")) throw Object.assign(new Error(FOREIGN_PAGE), { isUnconfirmed: Boolean(body) });
+    if (isPage && !path.endsWith(".html")) throw Object.assign(new Error(FOREIGN_PAGE), { isUnconfirmed: isChange });
     return response;
   }
   const { status } = response;
   // A proxy in front of the site answers with a page of its own.
   const problem = await response.json().catch(() => null);
   const reason = problem?.detail ?? `the site does not answer, and something in front of it gave the error ${status}`;
-  const error = Object.assign(new Error(reason), { status, kind: problem?.type?.split(":").pop(), problem, isUnconfirmed: Boolean(body) && status >= 500 });
+  const error = Object.assign(new Error(reason), { status, kind: problem?.type?.split(":").pop(), problem, isUnconfirmed: isChange && status >= 500 });
   if (status === 401 && caller && caller === session.caller) session.onlost(error);
   throw error;
 }
@@ -77,8 +80,8 @@ export const HOSPITALS_SHOWN = 5;
 export const hospitalNames = (sites) =>
   sites.slice(0, HOSPITALS_SHOWN).map(hospitalName).join(", ") + (sites.length > HOSPITALS_SHOWN ? ` and ${sites.length - HOSPITALS_SHOWN} more` : "");
 
-/** A person is recorded under their account's id, and an access token under its own name. */
-export const personName = (who) => people.get(who) ?? who;
+/** A person is recorded under their account's id, an access token under its own name, and somebody at another hospital under its code. */
+export const personName = (who) => people.get(who) ?? hospitalName(who);
 
 /** Resolves to the site's status. It needs no hub. */
 export async function learnNames() {
@@ -113,7 +116,7 @@ export async function keepFresh(signal, refresh, report = notify) {
 /** An event handler that runs `work`, and writes a failure into `message`. It ignores further presses until the work has ended. */
 export function attempt(message, work) {
   let isBusy = false;
-  let doubt = "";
+  let isInDoubt = false;
   return async (event) => {
     event.preventDefault();
     if (isBusy) return;
@@ -124,13 +127,13 @@ export function attempt(message, work) {
     const timer = setTimeout(() => (message.textContent = "Still waiting for the site to answer…"), SLOW_MS);
     try {
       await work(event);
-      [message.textContent, doubt] = ["", ""];
+      [message.textContent, isInDoubt] = ["", false];
     } catch (error) {
-      message.textContent = error.isUnconfirmed
-        ? `That may or may not have been done, and it is safe to press again: ${error.message}.`
-        : `That did not work: ${error.message}.${doubt}`;
+      if (error.isUnconfirmed) message.textContent = `That may or may not have been done, and it is safe to press again: ${error.message}.`;
+      else if (isInDoubt) message.textContent = `An earlier press was not confirmed, and may have been carried out. This one was refused: ${error.message}.`;
+      else message.textContent = `That did not work: ${error.message}.`;
       // A button sends the same request each time, while a form's fields may have changed.
-      if ((error.cause ?? error).isUnconfirmed && event.type === "click") doubt = " An earlier press was not confirmed, and may have been carried out.";
+      isInDoubt ||= error.isUnconfirmed && event.type === "click";
     }
     clearTimeout(timer);
     button?.removeAttribute("aria-busy");

@@ -54,7 +54,7 @@ function review(page, request, { stays: [stay], needs_approval }) {
       await ask("/v1/erasures/stays", { ...request, draft_only: needs_approval });
     } catch (error) {
       if (error.problem?.draft) return waitForApproval(page, request, stay, error.problem.draft);
-      throw error.status < 500 ? withoutRow(error) : new Error(`${error.message}. The request may or may not have been accepted, and it is safe to press again`, { cause: error });
+      throw error.isUnconfirmed ? error : withoutRow(error);
     }
     page.emptyForm();
     follow(page, request, stay.id);

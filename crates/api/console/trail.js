@@ -55,6 +55,7 @@ const ACTIONS = {
   standby_ended: ["The standby model stopped answering"],
   registry_list_received: ["Sent a registry's list", true],
   registry_list_compared: ["Compared a list with a registry's last one", true],
+  registry_list_unmatched: ["A registry's list matched nobody", true],
   registry_joined: ["Patients joined a registry's list", true],
   registry_left: ["Patients left a registry's list", true],
   registry_requests_lost: ["The ledger lost the requests of patients on a registry's list", true],
@@ -63,7 +64,7 @@ const ACTIONS = {
   links_lost: ["The ledger lacks links of these identifiers; send them again", true],
   withdrawals_lost: ["The ledger lacks withdrawals of these identifiers' links; send them again", true],
   registry_list_taken: ["A registry's list was taken whole", true],
-  registry_erasure_kept: ["Decided that patients who left a registry's list stay erased", true],
+  registry_erasure_kept: ["Decided that patients who left a registry's list stay erased, or blocked if nobody held them", true],
   gap: ["Gap: events are missing here"],
   patients_erased: ["Erasure of this hospital's patients", true],
   linked_identifiers_erased: ["Links brought further identifiers into a request", true],
@@ -75,7 +76,7 @@ const NAME_REQUESTS = new Set(["erasure_requested", "draft_approved", "certifica
 /** One patient may have several of what these count. */
 const COUNT_IDENTIFIERS = new Set(["linked", "links_restored", "unlinked", "restoration_confirmed", "withdrawal_confirmed", "late_link_held", "linked_identifiers_erased", "draft_submitted", "draft_cancelled"]);
 const OF_THE_SITE = new Set(["started", "gap", "events_dropped", "standby_loaded", "standby_removed", "standby_damaged", "standby_began", "standby_ended"]);
-const ALARMING = new Set(["refused", "events_dropped", "gap", "request_recovered", "standby_damaged"]);
+const ALARMING = new Set(["refused", "events_dropped", "gap", "request_recovered", "standby_damaged", "registry_list_unmatched"]);
 
 /** It does not refresh by itself: the lines would move under the reader's eye. */
 export function trailPage() {

@@ -80,5 +80,8 @@ pub struct Enforcement {
     /// Why some due stays could not be asked for in the last round.
     pub obstacle: tokio::sync::watch::Sender<Option<String>>,
     /// Each caller's last preview.
-    pub previews: Mutex<HashMap<String, (NonZeroU8, Vec<Pseudonym>)>>,
+    pub previews: Mutex<HashMap<String, ShownStays>>,
 }
+
+/// The years of a limit that was previewed, the stays that it would remove, and the preview's review.
+pub type ShownStays = (NonZeroU8, Vec<Pseudonym>, tamsin_office::Reviewed);

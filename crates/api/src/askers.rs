@@ -34,6 +34,27 @@ pub fn cause_of(app: &App, status: &ErasureStatus) -> Option<Request> {
     (!may_be_repeat).then_some(first)
 }
 
+/// The request on whose behalf a link's draft erases, if it waits because of these `erasures`. If this
+/// site took none, only the hospital that did is known.
+pub fn behind_draft<'a>(
+    app: &App,
+    mut erasures: impl Iterator<Item = &'a ErasureStatus> + Clone,
+) -> Option<Request> {
+    let repeat = |status: &ErasureStatus| app.office.requests(status.pseudonym).into_iter().next();
+    let own = erasures
+        .clone()
+        .find_map(|status| cause_of(app, status).or_else(|| repeat(status)));
+    own.map(Request::shown).or_else(|| {
+        erasures.next().map(|status| Request {
+            reference: None,
+            requested_by: status.asker.site.to_string(),
+            approved_by: None,
+            requested_at: Timestamp(status.accepted_ms),
+            on_behalf_of: None,
+        })
+    })
+}
+
 /// The requests that this site took for an erasure: its cause, and the first few of the others.
 pub fn requests_for(app: &App, status: &ErasureStatus) -> (Option<Request>, Vec<Request>) {
     let mut requests = app.office.requests(status.pseudonym);
@@ -42,7 +63,8 @@ pub fn requests_for(app: &App, status: &ErasureStatus) -> (Option<Request>, Vec<
     }
     let cause = cause_of(app, status);
     requests.retain(|request| Some(request) != cause.as_ref());
-    (cause, requests)
+    let others = requests.into_iter().map(Request::shown);
+    (cause.map(Request::shown), others.collect())
 }
 
 /// One request on its way to the ledger. The trail notes it as unconfirmed if this is dropped before

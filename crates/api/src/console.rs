@@ -41,6 +41,7 @@ const FILES: &[(&str, &str, &str)] = &[
     embed!("list.js", SCRIPT),
     embed!("main.js", SCRIPT),
     embed!("network.js", SCRIPT),
+    embed!("reach.js", SCRIPT),
     embed!("receipts.js", SCRIPT),
     embed!("registries.js", SCRIPT),
     embed!("requests.js", SCRIPT),

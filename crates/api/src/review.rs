@@ -58,6 +58,15 @@ impl Review {
             let linked = None;
             return Ok(Self { asked, linked });
         }
+        Self::of_draft_request(app, asked, shown).await
+    }
+
+    /// The same, but it always asks the ledger, since a draft must show whom links add to it.
+    pub async fn of_draft_request(
+        app: &App,
+        asked: Vec<Pseudonym>,
+        shown: Option<&[Pseudonym]>,
+    ) -> Result<Self> {
         let (previews, _) = app.site.preview_within(LINKED_MAX, &asked).await?;
         let mut review = Self::from_previews(asked, &previews);
         if let Some(shown) = shown {

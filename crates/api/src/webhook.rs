@@ -176,7 +176,7 @@ impl Notifier {
         let lists = lists.iter().filter(|(id, _)| !self.announced.contains(id));
         new.extend(
             lists
-                .map(|(id, list)| drafts::of_list(id, list))
+                .map(|(id, list)| drafts::of_list(&self.app, id, list))
                 .take(most - new.len()),
         );
         if new.is_empty() {

@@ -28,8 +28,9 @@ impl Client {
             reference: reference.map(String::from),
             reviewed: reviewed.map(<[_]>::to_vec),
             draft_only: false,
+            with_reach: false,
         };
-        self.request_erasures(&request, wait).await
+        Ok(self.request_erasures(&request, wait).await?.erasures)
     }
 
     /// The same for any request.
@@ -37,9 +38,9 @@ impl Client {
         &self,
         request: &EraseRequest,
         wait: State,
-    ) -> Result<Vec<Receipt>, Error> {
-        let path = format!("/v1/erasures?wait={wait}");
-        Ok(self.post::<Receipts>(&path, request).await?.erasures)
+    ) -> Result<Receipts, Error> {
+        self.post(&format!("/v1/erasures?wait={wait}"), request)
+            .await
     }
 
     /// What erasing up to [`IDS_MAX`] patients would do. It requests nothing.

@@ -18,11 +18,13 @@ mod originals;
 mod owner;
 mod patients;
 mod postponed;
+mod reach;
 mod register;
 mod registries;
 mod replicas;
 mod retention;
 mod returns;
+mod reviewed;
 mod spending;
 mod taken;
 #[cfg(test)]
@@ -43,13 +45,15 @@ pub use error::Error;
 pub use footprint::{Footprint, Weight};
 pub use owner::Owner;
 pub use patients::Patients;
+pub use reach::{Clues, Mismatch, Reach};
 use register::Register;
 pub use register::{List, ListStage};
 pub use registries::registry_event;
 pub use replicas::Page;
 use replicas::{Replicas, Urgency};
-pub use retention::{batch_reference, is_batch};
+pub use retention::{batch_reference, is_batch, limit_event};
 pub use returns::Unwitnessed;
+pub use reviewed::Reviewed;
 use spending::Spending;
 pub use tamsin_client::shapes::{Action, Event};
 use tamsin_client::shapes::{Allowance, Request, Timestamp};
@@ -417,16 +421,20 @@ impl Office {
     }
 
     /// Approves a link's draft, as the second person to its `author`. With no other author, `who`
-    /// acts alone, and so within their own limit.
+    /// acts alone, and so within their own limit. The erasure goes under the name and the case of the
+    /// `patients_request`, which is the one that left this draft.
     pub fn approve_links(
         &self,
         id: &str,
         who: &str,
         author: Option<String>,
+        patients_request: &Request,
         patients: Patients,
     ) -> Result<(), Error> {
         let mut event = patients.in_event(Event::new(Action::DraftApproved, who).of_draft(id));
         event.draft_author = author;
+        event.asked_by = Some(patients_request.requested_by.clone());
+        event.reference = patients_request.reference.clone();
         let mut register = lock(&self.register);
         if event.draft_author.is_none() && register.needs_approval(who, patients.all(), event.at) {
             return Err(Error::OwnDraft);

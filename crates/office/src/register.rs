@@ -31,6 +31,11 @@ pub struct List {
 }
 
 impl List {
+    /// Whether it has single stays, and not whole patients.
+    pub fn is_of_stays(&self) -> bool {
+        self.patients.asked().iter().any(|id| id.is_stay())
+    }
+
     /// Whether it still needs somebody.
     pub fn is_open(&self) -> bool {
         matches!(
@@ -126,6 +131,7 @@ impl Register {
             requested_by: who.clone(),
             approved_by: None,
             requested_at: event.at,
+            on_behalf_of: event.asked_by.clone(),
         };
         let list = (event.draft.as_ref()).and_then(|id| self.lists.get_mut(id));
         match (event.action, list) {

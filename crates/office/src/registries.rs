@@ -15,6 +15,7 @@ use tamsin_client::shapes::{
 use tamsin_protocol::Pseudonym;
 use tamsin_protocol::trail::TrailMark;
 
+use crate::reach::FEW_PATIENTS;
 use crate::replicas::Urgency;
 use crate::{List, ListStage, Office, lock};
 
@@ -34,6 +35,10 @@ struct Followed {
     kept: HashSet<Pseudonym>,
     /// The patients whose requests wait in a draft, by its id.
     drafted: BTreeMap<String, Vec<Pseudonym>>,
+    /// Those of these drafts that wait because their list would erase much of a hospital, each with that reason.
+    doubted: BTreeMap<String, String>,
+    /// What to say if the last list matched nobody.
+    unmatched: Option<String>,
     /// The departures that drafts have ended, which wait again if those are cancelled.
     returned: HashMap<Pseudonym, Timestamp>,
     /// When the ledger was last seen to take requests of its patients.
@@ -60,7 +65,9 @@ impl Registries {
                 let registry = self.named_in(event);
                 (registry.received_at, registry.state) = (event.at, ListState::Interrupted);
                 registry.sent_by = event.who.clone().unwrap_or_default();
+                registry.unmatched = None;
             }
+            Action::RegistryListUnmatched => self.named_in(event).unmatched = event.detail.clone(),
             Action::RegistryListTaken => {
                 let registry = self.named_in(event);
                 (registry.state, registry.is_changing) = (ListState::Taken, false);
@@ -78,6 +85,9 @@ impl Registries {
                 if let Some(draft) = &event.draft {
                     registry.drafted.insert(draft.clone(), patients.clone());
                 }
+                registry
+                    .doubted
+                    .extend(event.draft.clone().zip(event.detail.clone()));
             }
             Action::RegistryLeft => {
                 let registry = self.named_in(event);
@@ -112,6 +122,8 @@ impl Registries {
             listed: Arc::default(),
             departures: BTreeMap::new(),
             drafted: BTreeMap::new(),
+            doubted: BTreeMap::new(),
+            unmatched: None,
             returned: HashMap::new(),
             requested_at: None,
             received_at: event.at,
@@ -125,6 +137,15 @@ impl Registries {
 }
 
 impl Followed {
+    fn why_drafted(&self) -> Option<String> {
+        let (_, reason) = self.doubted.last_key_value()?;
+        Some(format!(
+            "{reason}, so it waits in a draft. Check that it names those who have opted out, and not \
+             those who have not. If it is right, have another person approve the draft, or cancel \
+             that and send the list again after a review"
+        ))
+    }
+
     fn change(&mut self, at: Timestamp) -> &mut ListChange {
         if !std::mem::replace(&mut self.is_changing, true) {
             self.last_change = None;
@@ -193,6 +214,7 @@ impl Followed {
             Some(ListStage::Submitted | ListStage::Spent) => true,
             Some(ListStage::Cancelled) | None => false,
         };
+        self.doubted.remove(id);
         let Some(patients) = self.drafted.remove(id) else {
             return;
         };
@@ -245,6 +267,7 @@ impl Office {
             received_at: registry.received_at,
             sent_by: registry.sent_by.clone(),
             state: registry.state,
+            trouble: registry.why_drafted().or(registry.unmatched.clone()),
         };
         let register = lock(&self.register);
         register.registries.by_name.iter().map(shown).collect()
@@ -262,6 +285,34 @@ impl Office {
         let register = lock(&self.register);
         let registry = register.registries.by_name.get(name);
         registry.is_some_and(|registry| registry.is_changing && !registry.drafted.is_empty())
+    }
+
+    /// What to say while drafts of the registry wait because a list would erase much of a hospital.
+    pub fn why_drafted(&self, name: &str) -> Option<String> {
+        let register = lock(&self.register);
+        register.registries.by_name.get(name)?.why_drafted()
+    }
+
+    /// Why the draft `id` waits, if it is one of those.
+    pub fn doubt_of_draft(&self, id: &str) -> Option<String> {
+        let register = lock(&self.register);
+        let mut registries = register.registries.by_name.values();
+        registries.find_map(|registry| registry.doubted.get(id).cloned())
+    }
+
+    /// Why the new patients of a list must wait too, if it still has many of those drafts' patients
+    /// although some have `left`. A job that sends the wrong file every night then erases nobody.
+    pub fn lasting_doubt(&self, name: &str, left: &HashSet<Pseudonym>) -> Option<String> {
+        let register = lock(&self.register);
+        let registry = register.registries.by_name.get(name)?;
+        let waiting = registry
+            .doubted
+            .keys()
+            .filter_map(|id| registry.drafted.get(id));
+        let mut kept =
+            (waiting.flatten()).filter(|id| registry.listed.contains(id) && !left.contains(id));
+        kept.nth(FEW_PATIENTS as usize)?;
+        registry.doubted.values().next_back().cloned()
     }
 
     /// Whether the registry's last list was not taken whole.
@@ -337,6 +388,7 @@ impl Office {
             id,
             left_at,
             not_erased: true,
+            never_held: false,
             draft: drafts.get(&id).copied().cloned(),
             patient_id: None,
         });
@@ -346,14 +398,14 @@ impl Office {
         })
     }
 
-    /// Decides that those of `ids` who wait stay erased, if the ledger has them among the `erased`. That
-    /// is durable after [`sync`](Self::sync).
+    /// Decides that those of `ids` who wait stay erased, if the ledger has them among the `erased`, which
+    /// says of each whether it was ever held. That is durable after [`sync`](Self::sync).
     pub fn keep_erased(
         &self,
         name: &str,
         who: &str,
         mut ids: Vec<Pseudonym>,
-        erased: &HashSet<Pseudonym>,
+        erased: &HashMap<Pseudonym, bool>,
     ) -> Option<DeparturesDecided> {
         ids.sort_unstable();
         ids.dedup();
@@ -361,7 +413,8 @@ impl Office {
         let departures = &register.registries.by_name.get(name)?.departures;
         ids.retain(|id| departures.contains_key(id));
         let outcome = DeparturesDecided {
-            not_erased: ids.extract_if(.., |id| !erased.contains(id)).count() as u64,
+            not_erased: ids.extract_if(.., |id| !erased.contains_key(id)).count() as u64,
+            never_held: ids.iter().filter(|&id| !erased[id]).count() as u64,
             decided: ids.len() as u64,
             waiting: (departures.len() - ids.len()) as u64,
         };

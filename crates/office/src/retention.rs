@@ -4,7 +4,7 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::num::NonZeroU8;
 
-use tamsin_client::shapes::{Action, Event, Retention, RetentionBatch, RetentionLimit};
+use tamsin_client::shapes::{Action, Event, RetentionBatch, RetentionLimit};
 use tamsin_protocol::{Digest, Pseudonym};
 
 use crate::replicas::Urgency;
@@ -13,6 +13,18 @@ use crate::{List, Office, lock};
 const BATCH_PREFIX: &str = "retention-";
 /// The detail of a start after which the trail may be an old copy. Trails keep it, so it must not change.
 const RESTORED: &str = "on a folder that may have been emptied or restored";
+
+/// The detail of a limit whose preview promised a second person. Trails keep it, so it must not change.
+const AWAITS_APPROVAL: &str = "no stay leaves before a second person has approved a batch";
+
+/// The event by which `who` sets the limit, after a preview that said whether it `needs_approval`.
+pub fn limit_event(who: &str, years: NonZeroU8, needs_approval: bool) -> Event {
+    Event {
+        count: years.get().into(),
+        detail: needs_approval.then(|| AWAITS_APPROVAL.into()),
+        ..Event::new(Action::RetentionLimitSet, who)
+    }
+}
 
 /// The case reference of a batch of these stays.
 pub fn batch_reference(today: &str, stays: &[Pseudonym]) -> String {
@@ -76,6 +88,11 @@ impl LimitInForce {
             }
             (Action::Unwitnessed, _) if !self.is_set_since_start => self.suspend(),
             (Action::DraftCancelled, _) if is_of_batch => self.suspend(),
+            (Action::DraftApproved, _) if is_of_batch => {
+                if let Some(limit) = &mut self.limit {
+                    limit.awaits_approval = false;
+                }
+            }
             (Action::DraftOpened, _) if is_batch(event.reference.as_deref(), &event.pseudonyms) => {
                 self.drafts.extend(event.draft.clone());
                 self.withdrawn.retain(|id| event.draft.as_ref() != Some(id));
@@ -111,6 +128,7 @@ fn limit_in(event: &Event) -> Option<RetentionLimit> {
         set_by: event.who.clone()?,
         set_at: event.at,
         is_suspended: false,
+        awaits_approval: event.detail.as_deref() == Some(AWAITS_APPROVAL),
     })
 }
 
@@ -170,8 +188,8 @@ impl Office {
         lists.find(|stays| is_batch(Some(reference), stays))
     }
 
-    /// The limit, and the batches that have been requested under any limit.
-    pub fn retention(&self) -> Retention {
+    /// The batches that have been requested under any limit, newest first.
+    pub fn batches(&self) -> Vec<RetentionBatch> {
         let taken = lock(&self.register).taken.clone();
         // A batch that got no answer is requested again under the same reference.
         let mut listed = HashSet::new();
@@ -187,10 +205,7 @@ impl Office {
                 stays: stays.len() as u64,
             })
         });
-        Retention {
-            batches: batches.collect(),
-            limit: self.retention_limit(),
-        }
+        batches.collect()
     }
 }
 

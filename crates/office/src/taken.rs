@@ -41,6 +41,7 @@ struct Row {
     requested_by: String,
     approved_by: Option<String>,
     requested_ms: u64,
+    on_behalf_of: Option<String>,
     all: KeptList,
     /// How many at the start of `all` were asked for.
     asked: usize,
@@ -77,6 +78,7 @@ impl Taken {
             requested_by: request.requested_by,
             approved_by: request.approved_by,
             requested_ms: request.requested_at.0,
+            on_behalf_of: request.on_behalf_of,
             all,
             asked: patients.asked().len(),
         };
@@ -182,6 +184,7 @@ impl From<Row> for Request {
             requested_by: row.requested_by,
             approved_by: row.approved_by,
             requested_at: Timestamp(row.requested_ms),
+            on_behalf_of: row.on_behalf_of,
         }
     }
 }
@@ -250,6 +253,7 @@ mod tests {
                 requested_by: "job".into(),
                 approved_by: None,
                 requested_at: Timestamp(night),
+                on_behalf_of: None,
             };
             taken.add(request, &Patients::new(&ids, []));
         }
@@ -268,6 +272,7 @@ mod tests {
                 requested_by: "job".into(),
                 approved_by: None,
                 requested_at: Timestamp(night),
+                on_behalf_of: None,
             };
             let number = taken.add(request, &patients);
             assert_eq!(taken.patients(number), patients);

@@ -28,6 +28,10 @@ pub struct ListFile {
 }
 
 impl ListFile {
+    pub fn is_given(&self) -> bool {
+        self.file.is_some()
+    }
+
     /// Those `given`, exactly as they are spelt, and then the patients of the file as `site` reads it.
     /// A bare id is refused unless `target` says whose it is.
     pub async fn read(

@@ -6,6 +6,7 @@ mod held_out;
 mod ids;
 mod linking;
 mod prompt;
+mod reach;
 mod target;
 
 use std::process::ExitCode;

@@ -19,8 +19,9 @@ from tamsin.client import (
     StayPreview,
     verify,
 )
-from tamsin.errors import ApprovalRequired, DraftsRefused, TamsinError, Unavailable
+from tamsin.errors import ApprovalRequired, DraftsRefused, ListUnmatched, TamsinError, Unavailable
 from tamsin.learner import Learner, Slice
+from tamsin.reach import HospitalShare, ListReach
 from tamsin.registry import Departure, ListDifference, Registry
 
 __all__ = [
@@ -33,9 +34,12 @@ __all__ = [
     "DraftsRefused",
     "Erasure",
     "Forecast",
+    "HospitalShare",
     "Learner",
     "Linked",
     "ListDifference",
+    "ListReach",
+    "ListUnmatched",
     "Loaded",
     "Prediction",
     "Predictions",

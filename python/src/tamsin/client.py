@@ -9,6 +9,7 @@ import re
 import ssl
 import subprocess
 import time
+import warnings
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -23,6 +24,7 @@ import requests
 from tamsin.arguments import listed, listed_ids, parts, plain, stated
 from tamsin.errors import ApprovalRequired, DraftsRefused, TamsinError, Unavailable
 from tamsin.frames import refuse_conflicts, table_of, whole_patients
+from tamsin.reach import ListReach
 from tamsin.registry import Registry
 
 State = Literal["accepted", "fenced", "complete"]
@@ -380,6 +382,7 @@ class Client:
 
         After a `preview`, pass all the `linked` ids that it showed as `reviewed`, even if there were none.
         An identifier that was linked since then waits in a draft. Without `reviewed`, every link is followed.
+        It warns if several ids are all `not_found`, since such a list is usually spelt wrongly; `reach` says how.
         """
         patients = listed_ids(patient_ids, "patient_ids")
         _require_state(wait)
@@ -412,7 +415,12 @@ class Client:
             waiting_as = " and draft ".join(drafts)
             reason = f"{len(patients) - len(ids)} need a second person, and wait as draft {waiting_as}"
             raise ApprovalRequired(reason, drafts, ids)
-        return self.wait(ids, state=wait, timeout=timeout)
+        erasures = self.wait(ids, state=wait, timeout=timeout)
+        if len(erasures) > 1 and all(each.outcome == "not_found" for each in erasures):
+            warnings.warn(
+                f"no hospital held any of these {len(ids)} ids; `reach` gives the likely cause", stacklevel=2
+            )
+        return erasures
 
     def _parts_need_approval(self, patients: Sequence[str]) -> bool:
         """Whether a list goes in several parts, and needs a second person as a whole."""
@@ -440,6 +448,13 @@ class Client:
             for reply in self._send_ids("/v1/erasures/preview", "patient_ids", patient_ids)
             for one in reply["patients"]
         ]
+
+    def reach(self, patient_ids: Sequence[str]) -> ListReach:
+        """How many of a list are held, each hospital's share, and the likely cause if it matches nobody.
+
+        Like `preview`, it requests nothing, and goes in the site's audit trail.
+        """
+        return ListReach.of_parts(self._send_ids("/v1/erasures/preview", "patient_ids", patient_ids))
 
     def erase_stays(
         self,

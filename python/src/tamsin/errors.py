@@ -40,6 +40,10 @@ class ApprovalRequired(TamsinError):
         return type(self), (str(self), self.drafts), vars(self)
 
 
+class ListUnmatched(TamsinError):
+    """A registry's list was taken, but no hospital has ever held any of its ids. The message has the likely cause."""
+
+
 class DraftsRefused(TamsinError):
     """Some drafts were not decided. `reasons` says why, by draft. `erasures` has the requests that the others made."""
 

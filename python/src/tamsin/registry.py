@@ -15,7 +15,8 @@ from urllib.parse import quote
 import requests
 
 from tamsin.arguments import listed, listed_ids
-from tamsin.errors import ApprovalRequired, TamsinError
+from tamsin.errors import ApprovalRequired, ListUnmatched, TamsinError
+from tamsin.reach import ListReach
 
 _MAX_IDS = 50_000
 # A first list of millions takes minutes.
@@ -41,6 +42,12 @@ class ListDifference:
     unused_columns: list[str] = field(default_factory=list, hash=False)
     last_change: dict[str, Any] | None = field(default=None, compare=False)
     """`joined`, `left` and `at` of the last list that changed anything. After a lost reply, that is this one."""
+    reach: ListReach = field(default_factory=ListReach, compare=False)
+    """How many of the new ones are held, each hospital's share, and whether the list matches anybody."""
+    review: str | None = field(default=None, compare=False)
+    """Of a dry run: stands for all that it has shown. Pass it to `send` with the same list."""
+    needs_approval: bool = False
+    """Of a dry run: whether the new patients are more than you may erase alone."""
 
 
 @dataclass(frozen=True)
@@ -53,6 +60,8 @@ class Departure:
     not_erased: bool = False
     """Whether the patient's records are still held, as when their list waits in `draft`."""
     draft: str | None = None
+    never_held: bool = False
+    """Whether no hospital ever held the id. Nothing was erased then, and the id is only kept out of loads."""
 
 
 class Registry:
@@ -69,6 +78,8 @@ class Registry:
         first: bool = False,
         dry_run: bool = False,
         replace: bool = False,
+        review: str | None = None,
+        allow_unmatched: bool = False,
         reference: str | None = None,
         ignore_columns: Sequence[str] = (),
     ) -> ListDifference:
@@ -76,17 +87,29 @@ class Registry:
 
         Pass `first` to begin following the registry, and `replace` if the list rightly lacks most of the last one.
         Raises `ApprovalRequired`, once the list is taken, if some of its patients wait in drafts.
+        A list that would erase over 500 patients of one hospital, and over a quarter of them, waits so unless
+        you pass the `review` of a dry run. Raises `ListUnmatched`, once the list is taken, if no hospital has
+        ever held any of its ids; pass `allow_unmatched` if you have checked them.
         After `Unavailable`, send the list again, which costs only what was left to do.
         """
-        flags = {"first": first, "dry_run": dry_run, "replace": replace}
+        flags = {"first": first, "dry_run": dry_run, "replace": replace, "allow_unmatched": allow_unmatched}
         options = {name: "true" for name, is_set in flags.items() if is_set}
-        reply = self._send_list("list", whole_list, ignore_columns, reference=reference, **options)
+        reply = self._send_list(
+            "list", whole_list, ignore_columns, reference=reference, review=review, **options
+        )
+        reach = ListReach.of_parts([reply])
         if reply["drafts"] and not dry_run:
             reason = (
                 f"patients of this registry are not wholly erased, and wait in {len(reply['drafts'])} drafts"
             )
-            raise ApprovalRequired(reason, reply["drafts"])
-        return ListDifference(**{each.name: reply.get(each.name) for each in fields(ListDifference)})
+            reasons = filter(None, [reason, reply.get("why_drafted"), reach.trouble])
+            raise ApprovalRequired("; ".join(reasons), reply["drafts"])
+        if reach.trouble and not dry_run:
+            raise ListUnmatched(reach.trouble)
+        known = {**reply, **reply.get("forecast", {}), "reach": reach}
+        return ListDifference(
+            **{each.name: known[each.name] for each in fields(ListDifference) if each.name in known}
+        )
 
     def departures(
         self, earlier_list: RegistryList | None = None, *, ignore_columns: Sequence[str] = ()
@@ -113,6 +136,7 @@ class Registry:
                 patient_ids.get(one["id"]),
                 one.get("not_erased", False),
                 one.get("draft"),
+                one.get("never_held", False),
             )
             for one in found
         ]

@@ -11,6 +11,7 @@ mod id;
 pub mod index;
 mod margins;
 mod names;
+pub(crate) mod respelling;
 pub mod stays;
 #[cfg(test)]
 mod tests;

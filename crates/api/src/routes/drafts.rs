@@ -26,6 +26,7 @@ use crate::extract::{Named, Params, Who};
 use crate::lane::ITEM_BYTES;
 use crate::problem::{Refusal, Result};
 use crate::review::{Names, Review, fingerprint, link_draft_id, link_position};
+use crate::{askers, reach};
 
 /// Another hospital can cause a draft here, and the hub does not announce it.
 const REFRESH_EVERY: Duration = Duration::from_secs(10);
@@ -60,7 +61,7 @@ pub async fn list(
     app.deposits.ensure_fetched().await?;
     let lists = app.office.open_lists();
     let mut drafts = describe(&app, &links, listing.review).await?;
-    drafts.extend(lists.iter().map(|(id, list)| of_list(id, list)));
+    drafts.extend(lists.iter().map(|(id, list)| of_list(&app, id, list)));
     drafts.sort_by_key(|draft| draft.created_at);
     Ok(Json(Drafts { drafts }))
 }
@@ -116,7 +117,19 @@ pub async fn draft(
         None => {
             let list = app.office.list(&id).filter(List::is_open);
             let list = list.ok_or(Error::UnknownDraft)?;
-            (of_list(&id, &list), review_list(&app, &list).await?)
+            let mut draft = of_list(&app, &id, &list);
+            if !draft.is_of_stays {
+                let asked = list.patients.asked();
+                let reach = reach::of(&app, asked, &app.site.preview(asked).await?.0).await?;
+                let mut shown = reach::shown(&app, &caller.name, &reach, &[]).await?;
+                // A registry's draft has only some of its list, of which the rest may well match.
+                let mut registries = app.office.registries().into_iter();
+                shown
+                    .trouble
+                    .take_if(|_| registries.any(|it| it.drafts.contains(&id)));
+                draft.reach = Some(shown);
+            }
+            (draft, review_list(&app, &list).await?)
         }
     };
     add_review(&names, &mut draft, &review);
@@ -301,6 +314,8 @@ async fn approve_links(
     let review = Review::of(app, waiting.clone()).await?;
     let erased = links.iter().map(|each| each.erased).collect();
     let erasures = app.site.lookup(erased).await?;
+    let patients_request = askers::behind_draft(app, erasures.iter().flatten());
+    let patients_request = patients_request.ok_or(Error::UnknownDraft)?;
     let first_persons: Option<Vec<String>> = std::iter::zip(&links, erasures)
         .map(|(each, erasure)| first_person(app, who, each, Timestamp(erasure?.accepted_ms)))
         .collect();
@@ -326,7 +341,7 @@ async fn approve_links(
     shown.confirm(&id, original, &review.patients())?;
     let requester = app.site.tag_of(second_to.as_deref().unwrap_or(who));
     app.office
-        .approve_links(&id, who, second_to, review.patients())?;
+        .approve_links(&id, who, second_to, &patients_request, review.patients())?;
     app.office.sync().await?;
     let reply = submit(app, approving(&review, &links, requester), options).await;
     let overtaken = Event::new(Action::ApprovalOvertaken, who).of_draft(&id);
@@ -638,14 +653,20 @@ async fn review_list(app: &App, list: &List) -> Result<Review> {
     Ok(review)
 }
 
-pub fn of_list(id: &str, list: &List) -> Draft {
-    let request = list.request.clone();
+pub fn of_list(app: &App, id: &str, list: &List) -> Draft {
+    let (request, is_batch) = (list.request.clone(), list.is_batch());
     Draft {
         id: id.into(),
         kind: DraftKind::List,
         patients: list.patients.all().len() as u64,
         named: list.patients.asked().len() as u64,
-        is_of_stays: list.patients.asked().iter().any(|id| id.is_stay()),
+        is_of_stays: list.is_of_stays(),
+        is_batch,
+        admitted_before: due_stays::cut_off(app)
+            .filter(|_| is_batch)
+            .map(|day| day.to_string()),
+        why_drafted: app.office.doubt_of_draft(id),
+        reach: None,
         reference: request.reference,
         requested_by: Some(request.requested_by),
         created_at: request.requested_at,
@@ -675,6 +696,10 @@ fn of_links(names: &Names, links: &[WaitingLink]) -> Option<Draft> {
         patients: linked.len() as u64,
         named: linked.len() as u64,
         is_of_stays: false,
+        is_batch: false,
+        admitted_before: None,
+        why_drafted: None,
+        reach: None,
         reference: None,
         requested_by: names.author(link.author),
         created_at: Timestamp(since_ms),

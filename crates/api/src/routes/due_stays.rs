@@ -19,6 +19,12 @@ pub fn limit_in_force(app: &App) -> Option<RetentionLimit> {
     limit.filter(|limit| !limit.is_suspended)
 }
 
+/// The day before which a stay must have begun to be due, by this site's clock alone. It is only for showing.
+pub fn cut_off(app: &App) -> Option<Day> {
+    let years = app.office.retention_limit()?.years;
+    Some(Day::of_time(Timestamp::now().0).years_earlier(years.get()))
+}
+
 pub fn waiting_batches(app: &App) -> Vec<(String, List)> {
     let mut lists = app.office.open_lists();
     lists.retain(|(_, list)| list.is_batch());

@@ -91,7 +91,10 @@ fn repeats(app: App, period_ms: Range<u64>) -> impl Stream<Item = Result<Page, E
                         (!is_cause).then(|| Line {
                             kind: Kind::Repeat,
                             site: app.site.config().id,
-                            erasure: as_repeat(shown(&app, &status), request),
+                            erasure: as_repeat(
+                                shown(&app, &status),
+                                &Request::clone(request).shown(),
+                            ),
                         })
                     });
                 Ok((None, lines.collect()))

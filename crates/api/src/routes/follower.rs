@@ -13,9 +13,9 @@ use tamsin_protocol::{Answer, Query, Quota};
 use tamsin_site::Error;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::lists::label;
 use super::lost_requests;
 use crate::app::App;
+use crate::hospitals::label;
 use crate::problem::{Refusal, Result};
 
 /// How often a site whose trail is idle asks for new erasures. Reading the trail asks at once.

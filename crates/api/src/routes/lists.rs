@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::{Request, State};
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
-use tamsin_client::shapes::{ListFault, ListedPatient, PatientList, hospital_label};
+use tamsin_client::shapes::{ListFault, ListedPatient, PatientList};
 use tamsin_protocol::{HospitalName, SiteId};
 use tamsin_records::PatientId;
 use tamsin_site::Systems;
@@ -14,6 +14,7 @@ use utoipa::IntoParams;
 
 use crate::app::App;
 use crate::extract::{Params, Upload};
+use crate::hospitals::label;
 use crate::list::{self, FAULTS_MAX, Names, Reading};
 use crate::pools;
 use crate::problem::{Refusal, Result};
@@ -142,10 +143,4 @@ pub fn owner(
 ) -> (String, Option<String>) {
     let (system, hospital) = systems.owner(id).unwrap_or_default();
     (system.into(), hospital.map(|site| label(site, hospitals)))
-}
-
-/// A hospital's name and code.
-pub fn label(site: SiteId, hospitals: &BTreeMap<SiteId, HospitalName>) -> String {
-    let name = hospitals.get(&site).map(ToString::to_string);
-    hospital_label(&site.to_string(), name.as_ref())
 }

@@ -21,12 +21,13 @@ use crate::extract::{Check, Object, Params, Patients, check_ids};
 use crate::lane::ITEM_BYTES;
 use crate::pools;
 use crate::problem::Result;
-use crate::reference;
 use crate::review::{LINKED_MAX, Names, Review, link_draft_id};
+use crate::{reach, reference};
 
 /// See who would be found, without requesting anything
 ///
-/// It says how many hospitals hold each person, but not which.
+/// It says how many hospitals hold each person, but not which. For the whole list, it gives each
+/// hospital's share, and says so if no id is or was held.
 #[utoipa::path(
     post, path = "/v1/erasures/preview", tag = "erasures", params(Check), request_body = PreviewRequest,
     responses(
@@ -57,6 +58,9 @@ pub async fn preview(
     let (persons, unknown_sites) = app.site.preview_within(LINKED_MAX, &pseudonyms).await?;
     let shown_ids: usize = persons.iter().map(|person| 1 + person.linked.len()).sum();
     pass.lane.widen(&room, shown_ids * ITEM_BYTES).await?;
+    let reach = reach::of(&app, &pseudonyms, &persons).await?;
+    let mut reach = reach::shown(&app, &caller.name, &reach, &ids).await?;
+    reach.trouble.take_if(|_| ids.is_empty());
     let erasures = app.site.lookup(pseudonyms.clone()).await?;
     pass.make_room_for(&erasures).await?;
     let (systems, hospitals) = (app.site.known_systems(), app.site.names().await?);
@@ -96,6 +100,7 @@ pub async fn preview(
             unknown_sites: unknown_sites.iter().map(ToString::to_string).collect(),
             needs_approval: app.office.needs_approval(&caller.name, reviewed.all()),
             allowance: app.office.allowance(&caller.name, reviewed.all()),
+            reach,
             patients,
         })
         .into_response()

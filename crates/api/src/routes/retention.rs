@@ -12,7 +12,7 @@ use axum::extract::State;
 use tamsin_client::shapes::{
     self, BatchContents, Retention, RetentionChange, RetentionPreview, RetentionQuestion, Timestamp,
 };
-use tamsin_office::{Action, Event, batch_reference};
+use tamsin_office::{Action, Event, Reviewed, batch_reference, limit_event};
 use tamsin_protocol::{Pseudonym, Stage};
 use tamsin_records::Day;
 use tokio::time::timeout;
@@ -20,7 +20,7 @@ use tokio::time::timeout;
 use super::asking::ask_by_id;
 use super::due_stays::{Judgement, due_stays, limit_in_force, old_stays, today, waiting_batches};
 use super::erasures::Options;
-use super::follower;
+use super::{drafts, follower};
 use crate::app::App;
 use crate::extract::{Named, Object, Who};
 use crate::problem::{Refusal, Result};
@@ -34,14 +34,25 @@ const RETRY_PERIOD: Duration = Duration::from_secs(5);
 /// How long the next batch waits for the last one's fence.
 const FENCE_PATIENCE: Duration = Duration::from_secs(30);
 
-/// See this hospital's limit on the age of its stays, and the batches that have left
+/// See this hospital's limit on the age of its stays, and the batches that have left or wait
 #[utoipa::path(
     get, path = "/v1/retention", tag = "erasures",
     responses((status = 200, description = "The limit and the batches.", body = Retention))
 )]
 pub async fn retention(State(app): State<App>) -> Result<Json<Retention>> {
     app.deposits.ensure_fetched().await?;
-    Ok(Json(app.office.retention()))
+    Ok(Json(overview(&app)))
+}
+
+fn overview(app: &App) -> Retention {
+    let waiting = waiting_batches(app).into_iter();
+    Retention {
+        limit: app.office.retention_limit(),
+        batches: app.office.batches(),
+        waiting: waiting
+            .map(|(id, list)| drafts::of_list(app, &id, &list))
+            .collect(),
+    }
 }
 
 /// List the stays of a batch
@@ -78,6 +89,11 @@ pub async fn preview_retention(
     let admitted_before = today(&app).await?.years_earlier(years.get());
     let old = old_stays(&app, admitted_before).await?;
     let ids = Vec::from_iter(old.stays.iter().map(|stay| stay.id));
+    let review = Reviewed {
+        fingerprint: fingerprint(&ids),
+        needs_approval: app.office.needs_approval(&caller.name, &ids),
+        ..Reviewed::default()
+    };
     let preview = RetentionPreview {
         admitted_before: admitted_before.to_string(),
         stays: ids.len() as u64,
@@ -85,8 +101,8 @@ pub async fn preview_retention(
         patients: old.patients,
         records_held: app.site.engine().status().records,
         undated_records: old.undated_records,
-        review: Some(fingerprint(&ids)),
-        needs_approval: app.office.needs_approval(&caller.name, &ids),
+        review: Some(review.to_string()),
+        needs_approval: review.needs_approval,
     };
     let event = Event {
         count: old.patients,
@@ -95,7 +111,7 @@ pub async fn preview_retention(
     let detail = format!("stays that began before {admitted_before}");
     app.office.record(event.detail(&detail)).await?;
     let mut previews = app.retention.previews.lock().await;
-    previews.insert(caller.name.clone(), (years, ids));
+    previews.insert(caller.name.clone(), (years, ids, review));
     Ok(Json(preview))
 }
 
@@ -118,11 +134,8 @@ pub async fn set_retention(
         Some(years) => {
             // A gap in the trail that was noted only after this change would suspend it.
             follower::witness(&app).await?;
-            ensure_shown(&app, &caller.name, years, &change).await?;
-            let event = Event {
-                count: years.get().into(),
-                ..Event::new(Action::RetentionLimitSet, &caller.name)
-            };
+            let needs_approval = ensure_shown(&app, &caller.name, years, &change).await?;
+            let event = limit_event(&caller.name, years, needs_approval);
             app.office.record(event).await?;
         }
         None => lift(&app, &caller.name).await?,
@@ -134,7 +147,7 @@ pub async fn set_retention(
         Judgement::now(&app).await?.withdraw_stale(&app).await?;
     }
     follower::witness(&app).await?;
-    Ok(Json(app.office.retention()))
+    Ok(Json(overview(&app)))
 }
 
 /// Needs no hub, so that nothing keeps an officer from stopping the batches.
@@ -149,13 +162,14 @@ async fn lift(app: &App, who: &str) -> Result<()> {
     Ok(())
 }
 
-/// Refuses a limit that would now erase a stay which the preview of `who` did not count.
+/// Refuses a limit that would now erase a stay which the preview of `who` did not count. Says whether
+/// that preview promised a second person.
 async fn ensure_shown(
     app: &App,
     who: &str,
     years: NonZeroU8,
     change: &RetentionChange,
-) -> Result<()> {
+) -> Result<bool> {
     let old = old_stays(app, today(app).await?.years_earlier(years.get())).await?;
     let ids = Vec::from_iter(old.stays.iter().map(|stay| stay.id));
     if ids.len() as u64 > change.stays_shown {
@@ -167,21 +181,23 @@ async fn ensure_shown(
         )));
     }
     let previews = app.retention.previews.lock().await;
+    let given = change.review.as_deref().map(Reviewed::from);
     let last = previews
         .get(who)
-        .filter(|(its_years, shown)| match &change.review {
-            Some(review) => *review == fingerprint(shown),
+        .filter(|(its_years, shown, review)| match &given {
+            Some(given) => given.fingerprint == review.fingerprint,
             None => (*its_years, shown.len() as u64) == (years, change.stays_shown),
         });
-    let were_shown = match (last, &change.review) {
-        (Some((_, shown)), _) => BTreeSet::from_iter(&ids).is_subset(&shown.iter().collect()),
-        (None, Some(review)) => ids.is_empty() || *review == fingerprint(&ids),
+    let were_shown = match (last, &given) {
+        (Some((_, shown, _)), _) => BTreeSet::from_iter(&ids).is_subset(&shown.iter().collect()),
+        (None, Some(given)) => ids.is_empty() || given.fingerprint == fingerprint(&ids),
         (None, None) => true,
     };
     // A repeat after a lost reply changes nothing, and its first stays may have left already.
     let is_repeat = limit_in_force(app).is_some_and(|limit| limit.years == years);
     if were_shown || is_repeat {
-        return Ok(());
+        let review = given.as_ref().or(last.map(|(.., review)| review));
+        return Ok(review.is_some_and(|review| review.needs_approval));
     }
     Err(Refusal::Invalid(
         "the limit was not set: it would erase other stays now than those which you were shown; look \
@@ -261,7 +277,7 @@ async fn erase_old_stays(app: &App) -> Result<Option<String>> {
         }
         let reference = Some(batch_reference(&today, &batch));
         // All the due stays are ruled on as one list, since a batch that waits uses none of the limit.
-        draft_only = draft_only || {
+        draft_only = draft_only || limit.awaits_approval || {
             let all = Vec::from_iter(judgement.due.iter().copied());
             app.office.needs_approval(&limit.set_by, &all)
         };

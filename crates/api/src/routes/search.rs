@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 
 use axum::Json;
 use axum::extract::State;
+use futures_util::future::try_join_all;
 use itertools::Itertools;
 use tamsin_client::shapes::{MatchedBy, MatchedDraft, Matches, Search};
 use tamsin_office::{Action, Event, List};
@@ -102,13 +103,15 @@ struct Found {
 }
 
 impl Found {
-    fn by(matched_by: MatchedBy, erasures: Vec<Pseudonym>, drafts: Vec<String>) -> Self {
+    fn by(matched_by: MatchedBy, erasures: Vec<Pseudonym>, drafts: Vec<(String, bool)>) -> Self {
+        let draft = |(id, is_of_stays)| MatchedDraft {
+            id,
+            is_of_stays,
+            matched_by,
+        };
         Self {
             erasures: erasures.into_iter().map(|id| (id, matched_by)).collect(),
-            drafts: drafts
-                .into_iter()
-                .map(|id| MatchedDraft { id, matched_by })
-                .collect(),
+            drafts: drafts.into_iter().map(draft).collect(),
         }
     }
 
@@ -117,23 +120,31 @@ impl Found {
     }
 }
 
-/// The erasures and drafts of the patient and her stays, and whether anything at all is known of her.
+/// The erasures and drafts of the patient and of her stays under any of her identifiers, and whether
+/// anything at all is known of her.
 async fn of_patient(app: &App, patient: Pseudonym) -> Result<(Found, bool)> {
     // The drafts are read first, so that one which is approved meanwhile is found one way or the other.
-    let range = patient.patient_and_stays();
-    let is_hers = |id: &Pseudonym| *id == patient || (id.is_stay() && range.contains(id));
-    let mut drafts = open_lists(app, |list| list.patients.all().iter().any(is_hers));
-    let (persons, _) = app.site.preview(&[patient]).await?;
-    drafts.extend(
-        persons
+    let lists = app.office.open_lists();
+    let person = app.site.preview(&[patient]).await?.0.remove(0);
+    let linked = person.linked.iter().map(|(other, _)| other.pseudonym);
+    let others = linked.chain(person.erased_others.iter().copied());
+    let identifiers = Vec::from_iter(std::iter::once(patient).chain(others).unique());
+    let is_hers = |id: &Pseudonym| match id.is_stay() {
+        true => identifiers
             .iter()
-            .flat_map(|person| &person.drafts)
-            .copied()
-            .map(link_draft_id),
-    );
-    let stays = erased_stays(app, range).await?;
-    let ids = std::iter::once(patient).chain(stays).collect();
-    let statuses = app.site.lookup(ids).await?;
+            .any(|own| own.patient_and_stays().contains(id)),
+        false => identifiers.contains(id),
+    };
+    let mut drafts = wanted(lists, |list| list.patients.all().iter().any(is_hers));
+    drafts.extend(person.drafts.iter().map(|&id| (link_draft_id(id), false)));
+    let stays = identifiers
+        .iter()
+        .map(|id| erased_stays(app, id.patient_and_stays()));
+    let stays = try_join_all(stays).await?.into_iter().flatten();
+    let statuses = app
+        .site
+        .lookup(std::iter::once(patient).chain(stays).collect())
+        .await?;
     let erasures = statuses
         .iter()
         .flatten()
@@ -141,10 +152,7 @@ async fn of_patient(app: &App, patient: Pseudonym) -> Result<(Found, bool)> {
         .map(|status| status.pseudonym)
         .collect();
     let found = Found::by(MatchedBy::Patient, erasures, drafts);
-    let is_known = !found.is_empty()
-        || persons
-            .iter()
-            .any(|person| person.holders > 0 || person.identifiers > 1);
+    let is_known = !found.is_empty() || person.holders > 0 || person.identifiers > 1;
     Ok((found, is_known))
 }
 
@@ -155,7 +163,7 @@ async fn erased_stays(app: &App, range: RangeInclusive<Pseudonym>) -> Result<Vec
 
 async fn of_case(app: &App, pass: &Pass, reference: &str) -> Result<Found> {
     let lowercase = Some(reference.to_lowercase());
-    let mut drafts = open_lists(app, |list| {
+    let mut drafts = wanted(app.office.open_lists(), |list| {
         list.request.reference.as_deref().map(str::to_lowercase) == lowercase
     });
     // The trail also has requests that never reached the ledger.
@@ -170,19 +178,16 @@ async fn of_case(app: &App, pass: &Pass, reference: &str) -> Result<Found> {
         statuses
             .iter()
             .flat_map(|status| &status.drafts)
-            .copied()
-            .map(link_draft_id),
+            .map(|&id| (link_draft_id(id), false)),
     );
     let erasures = statuses.iter().map(|status| status.pseudonym).collect();
     Ok(Found::by(MatchedBy::Reference, erasures, drafts))
 }
 
-/// The ids of those lists that wait here and are `wanted`.
-fn open_lists(app: &App, wanted: impl Fn(&List) -> bool) -> Vec<String> {
-    let lists = app.office.open_lists().into_iter();
-    lists
-        .filter_map(|(id, list)| wanted(&list).then_some(id))
-        .collect()
+/// The ids of those `lists` that are wanted, each with whether it has single stays.
+fn wanted(lists: Vec<(String, List)>, is_wanted: impl Fn(&List) -> bool) -> Vec<(String, bool)> {
+    let wanted = lists.into_iter().filter(|(_, list)| is_wanted(list));
+    wanted.map(|(id, list)| (id, list.is_of_stays())).collect()
 }
 
 fn is_finished(status: &ErasureStatus) -> bool {

@@ -105,7 +105,8 @@ async fn status_of(app: &App) -> Result<Status> {
         .or_else(|| super::registries::trouble(&registries))
         .or(status.layout_trouble)
         .or_else(|| super::retention::trouble(app))
-        .or(app.site.installed_standby().err());
+        .or(app.site.installed_standby().err())
+        .or_else(|| super::registries::doubt(&registries));
     let trouble = match is_removed {
         // A removal never ends, and so must hide nothing.
         true => Some(

@@ -103,6 +103,9 @@ pub struct Matches {
 pub struct MatchedDraft {
     /// Its name at this site.
     pub id: String,
+    /// Present and true if it has single stays, and not the patient as a whole.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_of_stays: bool,
     /// How the text names it.
     pub matched_by: MatchedBy,
 }

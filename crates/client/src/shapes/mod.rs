@@ -11,6 +11,7 @@ mod model;
 mod office;
 mod overview;
 mod proposals;
+mod reach;
 mod registries;
 mod retention;
 mod standby;
@@ -36,6 +37,7 @@ pub use self::model::*;
 pub use self::office::*;
 pub use self::overview::*;
 pub use self::proposals::*;
+pub use self::reach::*;
 pub use self::registries::*;
 pub use self::retention::*;
 pub use self::standby::*;
@@ -255,6 +257,9 @@ pub struct Receipt {
 pub struct Receipts {
     /// In request order.
     pub erasures: Vec<Receipt>,
+    /// With `with_reach`: how many of the list were held, and each hospital's share.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reach: Option<ListReach>,
 }
 
 /// An erasure's progress.

@@ -34,6 +34,9 @@ pub struct EraseRequest {
     /// Makes a draft for a second person even if none is needed, so that this call erases nothing.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub draft_only: bool,
+    /// First counts whom the list finds, and gives that as `reach` in the reply.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub with_reach: bool,
 }
 
 /// A request to see what erasing would do.
@@ -79,13 +82,29 @@ pub struct Request {
     pub approved_by: Option<String>,
     /// When it was sent.
     pub requested_at: Timestamp,
+    /// For the approval of a link's draft, who had asked for the patient's erasure. `requested_by` is then
+    /// the first of the two persons, by whom the limits go. No reply has this; see [`Self::shown`].
+    #[serde(skip)]
+    pub on_behalf_of: Option<String>,
+}
+
+impl Request {
+    /// As a reply gives it, which is in the name of whoever wanted the patient erased.
+    pub fn shown(mut self) -> Self {
+        if let Some(asker) = self.on_behalf_of.take() {
+            let first_person = std::mem::replace(&mut self.requested_by, asker);
+            let lone_approver = Some(first_person).filter(|who| *who != self.requested_by);
+            self.approved_by = self.approved_by.or(lone_approver);
+        }
+        self
+    }
 }
 
 /// Why something waits for a person.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum DraftKind {
-    /// A list of more patients than one person may erase alone.
+    /// A list of more patients than one person may erase alone, or a registry's that would erase much of a hospital.
     List,
     /// A link that no erasure has followed, between an erased person and identifiers that are not.
     LateLink,
@@ -107,6 +126,19 @@ pub struct Draft {
     /// Whether it is a list of single stays. The counts are then of stays.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_of_stays: bool,
+    /// Present and true if the limit on the age of stays has made it. Cancelling it suspends that limit.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_batch: bool,
+    /// For such a batch, the day before which its stays must have begun to be erased.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(format = Date)]
+    pub admitted_before: Option<String>,
+    /// Present if it waits because its registry's list would erase much of a hospital, and says how much.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub why_drafted: Option<String>,
+    /// How many of a list's patients are held, and each hospital's share. Only when one draft is asked for.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reach: Option<super::ListReach>,
     /// The case reference, if one was given.
     pub reference: Option<String>,
     /// Its author; null for a link that another hospital sent.
@@ -246,6 +278,8 @@ pub enum Action {
     RegistryErasureKept,
     /// The ledger has lost the requests of these listed patients, who count as new on the next list.
     RegistryRequestsLost,
+    /// No id of the list that the registry in `reference` last sent is or was held. The `detail` has the likely cause.
+    RegistryListUnmatched,
     /// The ledger had lost these erasures, which the trail shows that it had taken. The site asked for them again.
     ErasuresRestored,
     /// The ledger lacks these requests, and the trail cannot show whether it had taken them. Somebody must ask again.
@@ -299,6 +333,9 @@ pub struct Event {
     /// When a link's draft is approved: who sent the link, or else which site.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub draft_author: Option<String>,
+    /// When a link's draft is approved: who had asked for the patient's erasure, or else which site.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub asked_by: Option<String>,
     /// How many of the patients, at the end of the list, were not named but brought in by links.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub linked: Option<u64>,
@@ -398,6 +435,7 @@ impl Event {
             reference: None,
             draft: None,
             draft_author: None,
+            asked_by: None,
             linked: None,
             stays: None,
             precedes_check: false,

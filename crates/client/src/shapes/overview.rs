@@ -37,6 +37,9 @@ pub struct Preview {
     pub unknown_sites: Vec<String>,
     /// Whether this list, from this caller, would now become a draft.
     pub needs_approval: bool,
+    /// Each hospital's share, and whether the list matches anybody at all.
+    #[serde(default)]
+    pub reach: super::ListReach,
     /// In request order.
     pub patients: Vec<PatientPreview>,
     /// How this list stands to the caller's limit, if the site has one.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tamsin_protocol::Pseudonym;
 use utoipa::{IntoParams, ToSchema};
 
-use super::{LinkedIdentifier, Timestamp};
+use super::{LinkedIdentifier, ListReach, Timestamp};
 
 /// The largest list that a registry may send.
 pub const REGISTRY_LIST_BYTES_MAX: usize = 256 << 20;
@@ -25,6 +25,9 @@ pub struct ListOptions {
     /// Takes the list even if it lacks most of the last one, which suggests a wrong file.
     #[serde(default)]
     pub replace: bool,
+    /// Says that you have checked the ids, so it is no trouble if no hospital has ever held one of them.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allow_unmatched: bool,
     /// The case reference of the new requests. It is the registry's name unless you give one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[param(nullable = false, min_length = 1, max_length = 128)]
@@ -32,7 +35,8 @@ pub struct ListOptions {
     /// The headings of columns that say nothing of whose number an id is, separated by commas.
     #[serde(default)]
     pub ignore: String,
-    /// The `review` of a dry run. The list is then refused if it would erase anybody else.
+    /// The `review` of a dry run. The list is then refused if it would erase anybody else. Without it,
+    /// a list that would erase over 500 patients of one hospital, and over a quarter of them, waits in drafts.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[param(nullable = false)]
     pub review: Option<String>,
@@ -45,6 +49,9 @@ pub struct ListDifference {
     pub listed: u64,
     /// How many of those are new. Unless it was a dry run, their erasures are accepted, or wait in `drafts`.
     pub joined: u64,
+    /// How many of the new ones are held, and each hospital's share.
+    #[serde(default)]
+    pub reach: ListReach,
     /// How many of the last list it lacks. Their erasures or drafts stand, and they wait for a decision.
     pub left: u64,
     /// Whether it lacks so much of the last list that it is taken only with `replace`.
@@ -52,6 +59,9 @@ pub struct ListDifference {
     /// The drafts in which patients of this list or an earlier one wait for a person, or in which
     /// identifiers wait that are linked to them. Those are NOT being erased yet.
     pub drafts: Vec<String>,
+    /// Present while some of those drafts wait because a list would erase much of a hospital, and says so.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub why_drafted: Option<String>,
     /// Whose numbers the new ids were taken for: how many are in each identifier system.
     pub systems: BTreeMap<String, u64>,
     /// The headings of the columns that played no part.
@@ -68,8 +78,11 @@ pub struct ListDifference {
 /// Whom taking a list would erase.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ListForecast {
-    /// Names the new patients and their linked identifiers. Send it with the list.
+    /// Stands for all that this dry run has shown. Send it with the list.
     pub review: String,
+    /// Whether the new patients would wait in drafts, because they are more than you may erase alone.
+    #[serde(default)]
+    pub needs_approval: bool,
     /// How many further identifiers links add.
     pub linked_total: u64,
     /// The first 50,000 of those.
@@ -104,6 +117,9 @@ pub struct Registry {
     pub sent_by: String,
     /// What has become of that list.
     pub state: ListState,
+    /// Present if that list matched nobody, or while drafts wait that would erase much of a hospital.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub trouble: Option<String>,
 }
 
 /// What has become of a registry's last list.
@@ -138,6 +154,9 @@ pub struct Departure {
     /// Whether the ledger has no erasure of the patient, whose records are then still held.
     #[serde(default)]
     pub not_erased: bool,
+    /// Whether no hospital ever held the id. Its erasure has removed nothing, and only keeps it out of later loads.
+    #[serde(default)]
+    pub never_held: bool,
     /// The draft in which such a patient waits, if any.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub draft: Option<String>,
@@ -181,6 +200,9 @@ pub struct DeparturesDecided {
     /// For how many of the ids it was recorded. It passes over those that were decided before, or
     /// are back on the list.
     pub decided: u64,
+    /// How many of those no hospital ever held. They stay blocked, and nothing was erased for them.
+    #[serde(default)]
+    pub never_held: u64,
     /// How many of the ids go on waiting, because they are NOT erased.
     #[serde(default)]
     pub not_erased: u64,

@@ -51,9 +51,10 @@ pub struct RetentionPreview {
     pub records_held: u64,
     /// How many of those are of stays without a date of admission. No limit removes these.
     pub undated_records: u64,
-    /// Names these very stays. Give it back when you set the limit.
+    /// Stands for these very stays, and for `needs_approval`. Give it back when you set the limit.
     pub review: Option<String>,
-    /// Whether so many would wait for a second person, if you set the limit.
+    /// Whether so many would wait for a second person, if you set the limit. They then do, even if fewer
+    /// are due by that time.
     #[serde(default)]
     pub needs_approval: bool,
 }
@@ -71,6 +72,9 @@ pub struct RetentionLimit {
     /// Whether nothing leaves until somebody sets it again. That is so once a batch's draft has been
     /// cancelled, or the audit trail may have lost a later change of the limit.
     pub is_suspended: bool,
+    /// Whether no stay leaves before a second person has approved a batch, as the limit's preview said.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub awaits_approval: bool,
 }
 
 /// Stays that have left together.
@@ -101,4 +105,7 @@ pub struct Retention {
     pub limit: Option<RetentionLimit>,
     /// The batches so far, newest first.
     pub batches: Vec<RetentionBatch>,
+    /// The batches that wait for a second person, oldest first. Their stays are still held.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub waiting: Vec<super::Draft>,
 }

@@ -4,13 +4,15 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use anyhow::{Context, Result, ensure};
 use tamsin_client::shapes::{
-    ChosenDraft, DECISIONS_MAX, Draft, DraftDecision, DraftKind, Drafts, State, Timestamp,
+    ChosenDraft, DECISIONS_MAX, Draft, DraftDecision, DraftKind, Drafts, Retention, State,
+    Timestamp,
 };
 use tamsin_client::{Client, retry, retry_change};
 use tamsin_protocol::{Digest, Pseudonym};
 
 use super::erase;
 use crate::exit::Exit;
+use crate::reach;
 use crate::target::{PATIENCE, Target};
 
 const NONE_CHOSEN: &str = "No such draft waits.";
@@ -59,6 +61,8 @@ enum Command {
         review: Option<String>,
     },
     /// Drop a draft. Nobody is erased because of it
+    ///
+    /// Dropping a batch of the limit on the age of stays suspends that whole limit.
     Cancel {
         #[command(flatten)]
         choice: Choice,
@@ -190,7 +194,16 @@ pub async fn run(args: Args) -> Result<()> {
         Command::Cancel { choice, review } => {
             let site = choice.target.site().await?;
             let chosen = choice.chosen(&site, review).await?;
-            let print = |decision: DraftDecision| println!("Draft {} is cancelled.", decision.id);
+            let batches = site.get::<Retention>("/v1/retention").await;
+            let batches = batches.map(|it| it.waiting).unwrap_or_default();
+            let print = |decision: DraftDecision| {
+                println!("Draft {} is cancelled.", decision.id);
+                if batches.iter().any(|batch| batch.id == decision.id) {
+                    println!(
+                        "The limit on the age of stays is SUSPENDED until you set it again with `tamsin retention`."
+                    );
+                }
+            };
             decide(&chosen, |some| site.cancel_drafts(some), print).await?;
         }
     }
@@ -266,6 +279,10 @@ fn show_all(drafts: &[Draft]) {
 
 fn show(draft: &Draft) {
     println!("{}", line(draft));
+    if let Some(found) = &draft.reach {
+        println!("{}", reach::summary(found, draft.named, "ids"));
+        reach::warning(found).inspect(|warning| println!("{warning}"));
+    }
     let linked: HashMap<_, _> = draft.linked.iter().map(|each| (each.id, each)).collect();
     for id in &draft.erasures {
         match linked.get(id) {
@@ -304,6 +321,7 @@ fn line(draft: &Draft) -> String {
     let labelled = |label, text: Option<&String>| text.map(|text| format!(", {label} {text}"));
     let author = (draft.requested_by.as_ref()).or(draft.linked_at_site.as_ref());
     let details = [
+        labelled("which began before", draft.admitted_before.as_ref()),
         labelled("from", author),
         draft.due_at.map(|due_at| match due_at <= Timestamp::now() {
             true => format!(", OVERDUE since {due_at}"),
@@ -314,6 +332,7 @@ fn line(draft: &Draft) -> String {
             "approve again to finish the approval by",
             draft.approved_by.as_ref(),
         ),
+        labelled("waiting because", draft.why_drafted.as_ref()),
     ];
     let details: String = details.into_iter().flatten().collect();
     format!("{}  {}  {what}{details}", draft.id, draft.created_at)

@@ -16,7 +16,7 @@ use tamsin_records::headings::plain;
 
 use crate::exit::Exit;
 use crate::target::{PATIENCE, Target};
-use crate::{ids, progress, prompt};
+use crate::{ids, progress, prompt, reach};
 
 const PROGRESS_PERIOD: Duration = Duration::from_secs(1);
 
@@ -41,7 +41,9 @@ enum Command {
     ///
     /// At a terminal, it first shows how the list differs from the last one, and asks. It ends once
     /// the new erasures are accepted. If it fails, run it again, which costs only what was left to
-    /// do. Exits with 4 if patients of the list, or identifiers that are linked to them, wait in drafts.
+    /// do. Exits with 4 if patients of the list, or identifiers that are linked to them, wait in drafts,
+    /// or if no hospital has ever held any id of the list. A list that would erase over 500 patients of
+    /// one hospital, and over a quarter of them, waits in drafts unless you have reviewed it.
     Send(Sending),
     /// Show the registries that a site follows
     List {
@@ -109,6 +111,12 @@ struct Sending {
     /// Take the list even if it lacks most of the last one
     #[arg(long)]
     replace: bool,
+    /// The review that a dry run printed. Nothing is erased if the list would now erase anybody else
+    #[arg(long, value_name = "REVIEW", conflicts_with = "dry_run")]
+    review: Option<String>,
+    /// You have checked the ids, so it is no trouble if no hospital has ever held one of them
+    #[arg(long)]
+    allow_unmatched: bool,
     /// The case reference of the new erasures, instead of the registry's name
     #[arg(long, value_name = "TEXT")]
     reference: Option<String>,
@@ -181,11 +189,12 @@ async fn send(args: Sending) -> Result<()> {
     );
     let mut options = ListOptions {
         first: args.first,
-        dry_run: args.dry_run || (prompt::is_interactive() && !args.yes),
+        dry_run: args.dry_run || (prompt::is_interactive() && !args.yes && args.review.is_none()),
         replace: args.replace,
         reference: args.reference.clone(),
         ignore: joined(&args.ignored),
-        review: None,
+        review: args.review.clone(),
+        allow_unmatched: args.allow_unmatched,
     };
     let mut difference = send_with_progress(&site, name, &file, &options).await?;
     if options.dry_run && !args.dry_run {
@@ -205,6 +214,16 @@ async fn send(args: Sending) -> Result<()> {
         println!("{}", serde_json::to_string(&difference)?);
     } else if args.dry_run {
         println!("{}", describe_forecast(&difference));
+        if let Some(forecast) = difference
+            .forecast
+            .as_ref()
+            .filter(|_| difference.joined > 0)
+        {
+            println!(
+                "To take it as it is shown here, send it with `--review {}`.",
+                forecast.review
+            );
+        }
     } else {
         let ListDifference {
             listed,
@@ -213,6 +232,9 @@ async fn send(args: Sending) -> Result<()> {
             ..
         } = difference;
         println!("Took the list of {listed} patients: {joined} joined it, and {left} left it.");
+        if joined > 0 {
+            println!("{}", reach::summary(&difference.reach, joined, "new ids"));
+        }
         let last = difference.last_change;
         if let Some(last) = last.filter(|last| (last.joined, last.left) != (joined, left)) {
             println!(
@@ -226,15 +248,27 @@ async fn send(args: Sending) -> Result<()> {
             );
         }
     }
-    if args.dry_run || difference.drafts.is_empty() {
-        return Ok(());
+    match args.dry_run {
+        true => Ok(()),
+        false => require_no_trouble(&difference),
     }
-    Err(Exit::NeedsAttention(format!(
-        "some patients of this registry are NOT being erased: they, or identifiers that are \
-         linked to them, wait for a person. See `tamsin drafts show` for the drafts {}",
-        difference.drafts.join(" ")
-    ))
-    .into())
+}
+
+fn require_no_trouble(difference: &ListDifference) -> Result<()> {
+    let drafts = difference.drafts.join(" ");
+    let waiting = (!drafts.is_empty()).then(|| {
+        let why = difference.why_drafted.as_deref();
+        let why = why.unwrap_or("they, or identifiers that are linked to them, wait for a person");
+        format!(
+            "some patients of this registry are NOT being erased: {why}. See `tamsin drafts show` for \
+             the drafts {drafts}"
+        )
+    });
+    let troubles = reach::trouble(&difference.reach).into_iter().chain(waiting);
+    match troubles.reduce(|first, next| format!("{first}. Also, {next}")) {
+        Some(trouble) => Err(Exit::NeedsAttention(trouble).into()),
+        None => Ok(()),
+    }
 }
 
 fn describe_forecast(difference: &ListDifference) -> String {
@@ -246,8 +280,22 @@ fn describe_forecast(difference: &ListDifference) -> String {
         ..
     } = difference;
     lines.push(format!(
-        "The list has {listed} patients. {joined} are new and would be erased, and {left} have left it."
+        "The list has {listed} patients. {joined} are new, and {left} have left it."
     ));
+    if *joined > 0 {
+        lines.push(reach::summary(&difference.reach, *joined, "new ids"));
+        lines.push(match difference.forecast.as_ref().is_some_and(|it| it.needs_approval) {
+            true => "So many need a second person: the new ones would wait in drafts.".into(),
+            false if difference.reach.held == 0 => "The new ids would be kept out of later loads for good.".into(),
+            false => "Those would be erased, and every new id would be kept out of later loads for good.".into(),
+        });
+    }
+    lines.extend(reach::warning(&difference.reach));
+    if let Some(why) = &difference.why_drafted {
+        lines.push(format!(
+            "Patients of an earlier list are NOT erased, and would go on waiting: {why}."
+        ));
+    }
     if let Some(linked @ 1..) = difference.forecast.as_ref().map(|it| it.linked_total) {
         lines.push(format!(
             "{linked} identifiers that are linked to the new ones would be erased too."
@@ -332,6 +380,9 @@ async fn list(site: &Client, json: bool) -> Result<()> {
             registry.sent_by,
             registry.received_at
         );
+        if let Some(trouble) = registry.trouble {
+            println!("  TROUBLE: {trouble}.");
+        }
     }
     Ok(())
 }
@@ -365,6 +416,7 @@ async fn departures(
         let standing = match &departure.draft {
             Some(draft) => format!("  NOT erased: waits in draft {draft}"),
             None if departure.not_erased => "  NOT erased".into(),
+            None if departure.never_held => "  held by nobody".into(),
             None => String::new(),
         };
         println!(
@@ -396,17 +448,23 @@ async fn decide(
             all.iter().map(|departure| departure.id).collect()
         }
     };
-    let (mut decided, mut waiting, mut not_erased) = (0, 0, 0);
+    let (mut decided, mut waiting, mut not_erased, mut never_held) = (0, 0, 0, 0);
     for some in ids.chunks(IDS_MAX) {
         let outcome =
             retry_change(PATIENCE, || site.decide_departures(name, decision, some)).await?;
         (decided, waiting) = (decided + outcome.decided, outcome.waiting);
         not_erased += outcome.not_erased;
+        never_held += outcome.never_held;
     }
     println!(
         "Decided for {decided} of {} patients; {waiting} still wait.",
         ids.len()
     );
+    if never_held > 0 {
+        println!(
+            "No hospital ever held {never_held} of them, so nothing was erased for those. Their ids stay blocked."
+        );
+    }
     ensure!(
         not_erased == 0,
         Exit::NeedsAttention(format!(

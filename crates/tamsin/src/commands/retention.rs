@@ -156,7 +156,13 @@ fn describe(preview: &RetentionPreview) -> String {
     text
 }
 
-fn print(Retention { limit, batches }: &Retention) {
+fn print(
+    Retention {
+        limit,
+        batches,
+        waiting,
+    }: &Retention,
+) {
     match limit {
         None => println!("This hospital keeps its stays for any length of time."),
         Some(limit) => println!(
@@ -168,6 +174,18 @@ fn print(Retention { limit, batches }: &Retention) {
         println!(
             "That limit is SUSPENDED, because a batch's draft was cancelled or the audit trail may \
              have lost a later change. Set it again, or lift it."
+        );
+    }
+    if limit
+        .as_ref()
+        .is_some_and(|limit| limit.awaits_approval && !limit.is_suspended)
+    {
+        println!("No stay leaves before a second person has approved a batch.");
+    }
+    for draft in waiting {
+        println!(
+            "{} stays are still held, and wait for a second person as draft {}.",
+            draft.named, draft.id
         );
     }
     for batch in batches {

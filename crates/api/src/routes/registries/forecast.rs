@@ -1,43 +1,47 @@
-//! Whom taking a list would erase: its new patients, and the identifiers that are linked to them.
+//! Whom taking a list would erase: its new patients, the identifiers that are linked to them, and how
+//! much of each hospital those are.
 
 use std::collections::HashSet;
 
-use tamsin_client::shapes::{IDS_MAX, ListForecast};
-use tamsin_office::Action;
+use tamsin_client::shapes::{IDS_MAX, ListForecast, ListReach};
+use tamsin_office::{Action, Reach, Reviewed};
 use tamsin_protocol::Pseudonym;
 
-use super::reading::Newcomers;
-use super::taking::Taking;
+use super::reading::{Comparison, Newcomers};
+use super::sending::Taking;
 use crate::app::App;
-use crate::pools;
 use crate::problem::{Refusal, Result};
 use crate::review::{LINKED_MAX, Names, Review, fingerprint};
 use crate::routes::links::reach_spellings;
+use crate::{pools, reach};
 
 /// Refuses unless the `joined` and their linked identifiers are those that the review `shown` stands for,
 /// or what an interrupted try has left of those.
-pub async fn confirm(taking: &Taking, joined: &mut [Newcomers], shown: &str) -> Result<()> {
-    let Taking {
-        app, registry, who, ..
-    } = taking;
+pub async fn confirm(taking: &Taking, joined: &mut [Newcomers], shown: &Reviewed) -> Result<()> {
     // A list that is sent again after a lost reply erases nobody.
-    if joined.is_empty() || of(app, who, joined, Vec::new()).await?.review == shown {
+    if joined.is_empty() || is_as_shown(taking, joined, Vec::new(), shown).await? {
         return Ok(());
     }
-    let reason = if !app.office.is_interrupted(registry) {
+    let reason = if !taking.app.office.is_interrupted(&taking.registry) {
         "this call erased nobody: the list's new patients or their links are no longer those that \
          you were shown, so review it again"
-    } else if of(app, who, joined, sent_since_review(taking).await?)
-        .await?
-        .review
-        == shown
-    {
+    } else if is_as_shown(taking, joined, sent_since_review(taking).await?, shown).await? {
         return Ok(());
     } else {
         "an earlier list was interrupted, and may have erased some of these patients; the others or \
          their links are not those that you were shown, so review it again"
     };
     Err(Refusal::Invalid(reason.into()))
+}
+
+async fn is_as_shown(
+    taking: &Taking,
+    joined: &mut [Newcomers],
+    sent: Vec<Pseudonym>,
+    shown: &Reviewed,
+) -> Result<bool> {
+    let (forecast, _) = of(taking, joined, sent).await?;
+    Ok(Reviewed::from(&*forecast.review).fingerprint == shown.fingerprint)
 }
 
 /// The identifiers in the requests and drafts that this sender has made under this case since the review.
@@ -47,6 +51,7 @@ async fn sent_since_review(taking: &Taking) -> Result<Vec<Pseudonym>> {
         registry,
         who,
         reference,
+        ..
     } = taking;
     let Some(since) = app.office.list_reviewed_at(registry, who) else {
         return Ok(Vec::new());
@@ -70,18 +75,19 @@ async fn sent_since_review(taking: &Taking) -> Result<Vec<Pseudonym>> {
 /// Also notes in `joined` which linked identifiers it found, so that taking the list erases no others.
 /// The forecast's `review` covers those that were `sent` already too.
 pub async fn of(
-    app: &App,
-    who: &str,
+    taking: &Taking,
     joined: &mut [Newcomers],
     sent: Vec<Pseudonym>,
-) -> Result<ListForecast> {
-    let names = Names::new(app);
+) -> Result<(ListForecast, Reach)> {
+    let (app, who) = (&taking.app, &taking.who);
+    let (names, mut counter) = (Names::new(app), reach::Counter::default());
     let (mut all, mut seen, mut linked) = (sent, HashSet::new(), Vec::new());
     for newcomers in joined {
         let ids = newcomers.ids_to_erase(app).await?;
         let asked = app.site.identify_for_lookup(&ids).await?;
         reach_spellings(app, who, false, &ids).await?;
         let (previews, _) = app.site.preview_within(LINKED_MAX, &asked).await?;
+        counter.add(app, &asked, &previews).await?;
         all.extend(&asked);
         let others = Review::from_previews(asked, &previews).linked();
         newcomers.reviewed = Some(others.iter().map(|(other, _)| other.pseudonym).collect());
@@ -92,9 +98,55 @@ pub async fn of(
         }
     }
     all.extend(&seen);
-    Ok(ListForecast {
-        review: pools::bulk(move || fingerprint(&all)).await,
+    let reach = counter.finish(app).await?;
+    let is_drafted_in_part = !all.is_empty() && app.office.is_drafted_in_part(&taking.registry);
+    let (office, who, large_percents) = (app.office.clone(), who.clone(), reach.large_percents());
+    let review = move || Reviewed {
+        fingerprint: fingerprint(&all),
+        needs_approval: is_drafted_in_part || office.needs_approval(&who, &all),
+        large_percents,
+    };
+    let review = pools::bulk(review).await;
+    let forecast = ListForecast {
+        review: review.to_string(),
+        needs_approval: review.needs_approval,
         linked_total: seen.len() as u64,
         linked,
-    })
+    };
+    Ok((forecast, reach))
+}
+
+/// Whom the `joined` find now. Unlike a forecast, this links no old spelling and notes nothing.
+pub async fn reach_of(app: &App, joined: &[Newcomers]) -> Result<Reach> {
+    let mut counter = reach::Counter::default();
+    for newcomers in joined {
+        let ids = newcomers.ids_to_erase(app).await?;
+        counter
+            .add_ids(app, &ids, newcomers.reviewed.is_some())
+            .await?;
+    }
+    counter.finish(app).await
+}
+
+/// The `reach` of a list's new patients as its sender is shown it, with any trouble of the whole list.
+pub async fn shown(taking: &Taking, list: &Comparison, reach: &mut Reach) -> Result<ListReach> {
+    let app = &taking.app;
+    let last_list = app
+        .office
+        .registry_list(&taking.registry)
+        .unwrap_or_default();
+    let mut stayed = last_list.difference(&list.left).copied();
+    while reach.is_unmatched() {
+        let some = Vec::from_iter(stayed.by_ref().take(IDS_MAX));
+        if some.is_empty() {
+            break;
+        }
+        let (persons, _) = app.site.preview(&some).await?;
+        if persons.iter().any(|person| person.was_held) {
+            reach.add_earlier_match();
+        }
+    }
+    let mut shown = reach::shown(app, &taking.who, reach, &list.sample).await?;
+    shown.trouble.take_if(|_| taking.allows_unmatched);
+    Ok(shown)
 }

@@ -5,6 +5,7 @@
 
 mod forecast;
 mod reading;
+mod sending;
 mod standing;
 mod taking;
 
@@ -18,12 +19,12 @@ use tamsin_client::shapes::{
     DecideDepartures, Departure, DepartureDecision, Departures, DeparturesDecided, IDS_MAX,
     ListDifference, ListOptions, ListState, Registries, Registry,
 };
-use tamsin_office::{Action, Event, registry_event};
+use tamsin_office::{Action, Event, Reviewed, registry_event};
 use tamsin_protocol::Pseudonym;
 use utoipa::IntoParams;
 
+use self::sending::Taking;
 pub use self::standing::request_lost_departures;
-use self::taking::Taking;
 use super::{follower, lists};
 use crate::app::App;
 use crate::extract::{Named, Object, Params, Upload, Who, limit_ids};
@@ -33,6 +34,8 @@ use crate::review::link_draft_id;
 use crate::{pools, reference};
 
 const NAME_CHARS_MAX: usize = 64;
+/// The trail names the new patients of a dry run up to this many, since it shows whether they are held.
+const PREVIEWED_MAX: u64 = 1_000;
 const UNKNOWN: Refusal = Refusal::Unknown("registry");
 
 /// The registries that this site follows, as its audit trail has them.
@@ -56,6 +59,16 @@ pub fn trouble(registries: &[Registry]) -> Option<String> {
         "the last list of the registry {name} was interrupted, so some of its patients may not be \
          erased; send it again"
     ))
+}
+
+/// What an operator should know if a list matched nobody, or would erase much of a hospital.
+pub fn doubt(registries: &[Registry]) -> Option<String> {
+    let doubts = registries
+        .iter()
+        .filter_map(|Registry { name, trouble, .. }| {
+            Some(format!("for the registry {name}, {}", trouble.as_ref()?))
+        });
+    doubts.reduce(|first, next| format!("{first}. Also, {next}"))
 }
 
 /// List the registries that this site follows
@@ -84,6 +97,7 @@ pub async fn list_registries(State(app): State<App>) -> Result<Json<Registries>>
 ///
 /// The file is read as by `POST /v1/lists/read`, but may have 8 million lines and 256 MiB. If it has
 /// any fault, nothing is changed. Those who have left the list stay erased, and wait for a decision.
+/// Check `drafts` and `reach.trouble` in the reply: a list may wait for a person, or match nobody.
 /// A first list of millions takes minutes, and the site goes on with it even if you hang up. After a
 /// 503, send the list again: that costs only what was left to do.
 #[utoipa::path(
@@ -115,6 +129,8 @@ pub async fn send_list(
         registry: name,
         who: caller.name.clone(),
         reference,
+        review: options.review.as_deref().map(Reviewed::from),
+        allows_unmatched: options.allow_unmatched,
     };
     pools::finish(take(taking, upload, options)).await.map(Json)
 }
@@ -143,12 +159,19 @@ async fn take(taking: Taking, upload: Upload, options: ListOptions) -> Result<Li
     let mut comparison =
         reading::compare(app, upload, options.ignore, kept_for_good, last_list).await?;
     let mut difference = comparison.difference.clone();
-    if let Some(shown) = &options.review {
+    if let Some(shown) = &taking.review {
         forecast::confirm(&taking, &mut comparison.joined, shown).await?;
     }
     if options.dry_run {
-        let forecast = forecast::of(app, &taking.who, &mut comparison.joined, Vec::new());
-        difference.forecast = Some(forecast.await?);
+        if (1..=PREVIEWED_MAX).contains(&difference.joined) {
+            let previewed = registry_event(Action::Previewed, &taking.who, name);
+            app.office
+                .note(previewed.about(comparison.joined[0].pseudonyms.clone()));
+        }
+        let (forecast, mut reach) =
+            forecast::of(&taking, &mut comparison.joined, Vec::new()).await?;
+        difference.reach = forecast::shown(&taking, &comparison, &mut reach).await?;
+        difference.forecast = Some(forecast);
     }
     if options.dry_run || (difference.needs_replace && !options.replace) {
         // A short list shows whether somebody is on the registry's, so the trail notes who asked.
@@ -169,12 +192,13 @@ async fn take(taking: Taking, upload: Upload, options: ListOptions) -> Result<Li
         app.list_turn.in_progress.send_replace(Some(name.clone()));
         let outcome = taking.run(comparison).await;
         app.list_turn.in_progress.send_replace(None);
-        difference.drafts.extend(outcome?);
+        difference = outcome?;
     }
     let mut registries = app.office.registries().into_iter();
     if let Some(registry) = registries.find(|registry| registry.name == *name) {
         difference.drafts.splice(..0, registry.drafts);
     }
+    difference.why_drafted = app.office.why_drafted(name);
     difference.last_change = app.office.last_change(name);
     Ok(difference)
 }
@@ -261,6 +285,7 @@ pub async fn name_departures(
 /// Decide about patients who have left a registry's list
 ///
 /// Only a patient who is erased can be kept erased. The others go on waiting, and are counted in `not_erased`.
+/// An id that no hospital ever held stays blocked, and is counted in `never_held` too.
 #[utoipa::path(
     post, path = "/v1/registries/{name}/decisions", tag = "registries",
     params(("name" = String, Path)), request_body = DecideDepartures,

@@ -14,7 +14,7 @@ use crate::extract::{Upload, pass};
 use crate::list::{self, Listed};
 use crate::problem::{Refusal, Result};
 use crate::routes::lists;
-use crate::{pools, reference};
+use crate::{pools, reach, reference};
 
 const LINES_MAX: usize = 8_000_000;
 /// The most memory that a list was found to take beside its text, which is when every id is new and padded.
@@ -108,13 +108,16 @@ impl Newcomers {
 pub struct Comparison {
     pub difference: ListDifference,
     pub joined: Vec<Newcomers>,
-    pub left: Vec<Pseudonym>,
+    pub left: HashSet<Pseudonym>,
+    /// The first of its ids, new or not.
+    pub sample: Vec<PatientId>,
 }
 
 #[derive(Default)]
 struct Gathered {
     listed: HashSet<Pseudonym>,
     joined: Vec<Newcomers>,
+    sample: Vec<PatientId>,
     /// Why a text that would be kept for good is refused.
     quotation: Option<Refusal>,
 }
@@ -122,6 +125,9 @@ struct Gathered {
 impl Gathered {
     fn add(&mut self, pseudonym: Pseudonym, listed: Listed, was_listed: bool) {
         let is_repeat = !self.listed.insert(pseudonym);
+        if !is_repeat && self.sample.len() < reach::SAMPLE_IDS {
+            self.sample.push(listed.id.clone());
+        }
         if was_listed || (is_repeat && listed.padded.is_none()) {
             return;
         }
@@ -182,6 +188,7 @@ pub async fn compare(
             },
             left: left.copied().collect(),
             joined: gathered.joined,
+            sample: gathered.sample,
         }
     };
     Ok(pools::bulk(conclude).await)

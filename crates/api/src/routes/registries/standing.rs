@@ -1,6 +1,6 @@
 //! What the ledger says of a registry's patients. The trail knows only what was once asked for.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap};
 
 use tamsin_client::shapes::{Departure, IDS_MAX};
 use tamsin_protocol::trail::TrailMark;
@@ -35,19 +35,35 @@ pub async fn of(app: &App, patients: &[Pseudonym]) -> Result<Standing> {
     Ok(standing)
 }
 
-pub async fn erased_among(app: &App, patients: &[Pseudonym]) -> Result<HashSet<Pseudonym>> {
-    let mut erased = HashSet::from_iter(patients.iter().copied());
-    for patient in of(app, patients).await?.unerased {
-        erased.remove(&patient);
+/// Those of `patients` of whom the ledger has an erasure, each with whether a hospital may have held them.
+pub async fn erased_among(app: &App, patients: &[Pseudonym]) -> Result<HashMap<Pseudonym, bool>> {
+    let (persons, unknown_sites) = app.site.preview(patients).await?;
+    let erased = patients
+        .iter()
+        .zip(persons)
+        .filter(|(_, person)| person.erased);
+    let mut was_held: HashMap<_, _> = erased.map(|(&id, person)| (id, person.was_held)).collect();
+    if !unknown_sites.is_empty() {
+        // Those hospitals may hold anybody whose erasure has yet to end as not found.
+        let unfound = was_held.iter().filter(|(_, was_held)| !**was_held);
+        let statuses = app
+            .site
+            .lookup(unfound.map(|(&id, _)| id).collect())
+            .await?;
+        let open = statuses.iter().flatten().filter(|it| it.outcome.is_none());
+        was_held.extend(open.map(|status| (status.pseudonym, true)));
     }
-    Ok(erased)
+    Ok(was_held)
 }
 
 pub async fn mark_erased(app: &App, departures: &mut [Departure]) -> Result<()> {
     let ids = Vec::from_iter(departures.iter().map(|departure| departure.id));
     let erased = erased_among(app, &ids).await?;
-    for departure in departures.iter_mut().filter(|it| erased.contains(&it.id)) {
-        (departure.not_erased, departure.draft) = (false, None);
+    for departure in departures {
+        if let Some(was_held) = erased.get(&departure.id) {
+            (departure.not_erased, departure.draft) = (false, None);
+            departure.never_held = !was_held;
+        }
     }
     Ok(())
 }

@@ -3,17 +3,17 @@
 //! Each step is in the audit trail once it is done. So after any failure, the same list sent again
 //! differs only by what is left to do.
 
-use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tamsin_client::shapes::IDS_MAX;
+use tamsin_client::shapes::{IDS_MAX, ListDifference, ListReach};
 use tamsin_office::{Action, Event, registry_event};
 
 use super::reading::{Comparison, Newcomers};
-use super::standing;
-use crate::app::App;
+use super::sending::Taking;
+use super::{forecast, standing};
 use crate::problem::{Refusal, Result};
+use crate::reach;
 use crate::review::Review;
 use crate::routes::erasures::Options;
 use crate::routes::{asking, follower};
@@ -25,22 +25,10 @@ const REQUESTS_AT_ONCE: usize = 2;
 const PATIENCE: Duration = Duration::from_secs(20);
 const RETRY_PERIOD: Duration = Duration::from_secs(2);
 
-/// One list that is being taken.
-pub struct Taking {
-    pub app: App,
-    pub registry: String,
-    pub who: String,
-    pub reference: String,
-}
-
 impl Taking {
-    /// Gives the drafts in which identifiers wait that are linked to the list's patients.
-    pub async fn run(&self, comparison: Comparison) -> Result<BTreeSet<String>> {
-        let Comparison {
-            difference,
-            joined,
-            left,
-        } = comparison;
+    /// Gives the list's difference, with its reach and the drafts in which linked identifiers wait.
+    pub async fn run(&self, list: Comparison) -> Result<ListDifference> {
+        let difference = list.difference.clone();
         let detail = format!(
             "{} joined the list, and {} left it",
             difference.joined, difference.left
@@ -53,9 +41,18 @@ impl Taking {
         office
             .record(about_list(Action::RegistryListReceived))
             .await?;
-        let draft_only =
-            office.is_drafted_in_part(&self.registry) || self.parts_need_approval(&joined).await?;
-        let requests = stream::iter(joined).map(|newcomers| self.request(newcomers, draft_only));
+        let (reach, doubt) = patiently(|| self.judge(&list)).await?;
+        if let Some(trouble) = &reach.trouble {
+            let unmatched = about_list(Action::RegistryListUnmatched).detail(trouble);
+            office.record(unmatched).await?;
+        }
+        let (joined, left) = (list.joined, Vec::from_iter(list.left));
+        let draft_only = doubt.is_some()
+            || self.review.as_ref().is_some_and(|it| it.needs_approval)
+            || office.is_drafted_in_part(&self.registry)
+            || self.parts_need_approval(&joined).await?;
+        let requests =
+            stream::iter(joined).map(|some| self.request(some, draft_only, doubt.clone()));
         requests
             .buffer_unordered(REQUESTS_AT_ONCE)
             .try_collect::<()>()
@@ -88,7 +85,24 @@ impl Taking {
         }
         office.record(about_list(Action::RegistryListTaken)).await?;
         follower::witness(&self.app).await?;
-        Ok(standing.drafts)
+        Ok(ListDifference {
+            reach,
+            drafts: Vec::from_iter(standing.drafts),
+            ..difference
+        })
+    }
+
+    /// Whom the list finds, and why its new patients must wait in drafts if they are much of a hospital.
+    async fn judge(&self, list: &Comparison) -> Result<(ListReach, Option<String>)> {
+        let (app, review) = (&self.app, self.review.as_ref());
+        let mut reach = forecast::reach_of(app, &list.joined).await?;
+        let shown = forecast::shown(self, list, &mut reach).await?;
+        let lasting = || app.office.lasting_doubt(&self.registry, &list.left);
+        let doubt = reach.reason_to_wait(review, reach::labels(app).await?);
+        Ok((
+            shown,
+            doubt.or_else(|| lasting().filter(|_| review.is_none())),
+        ))
     }
 
     /// Whether the newcomers take several requests, and need a second person as a whole.
@@ -107,24 +121,27 @@ impl Taking {
         Ok(app.office.needs_approval(&self.who, &all))
     }
 
-    async fn request(&self, newcomers: Newcomers, draft_only: bool) -> Result<()> {
-        let started = Instant::now();
-        let draft = loop {
-            match self.ask(&newcomers, draft_only).await {
-                Ok(()) => break None,
-                Err(Refusal::ApprovalRequired(draft)) => break Some(draft),
-                Err(Refusal::Site(tamsin_site::Error::Unavailable { .. }))
-                    if started.elapsed() < PATIENCE =>
-                {
-                    tokio::time::sleep(RETRY_PERIOD.max(started.elapsed())).await;
-                }
-                Err(refusal) => return Err(refusal),
-            }
+    async fn request(
+        &self,
+        newcomers: Newcomers,
+        draft_only: bool,
+        doubt: Option<String>,
+    ) -> Result<()> {
+        let draft = match patiently(|| self.ask(&newcomers, draft_only)).await {
+            Ok(()) => None,
+            Err(Refusal::ApprovalRequired(draft)) => Some(draft),
+            Err(refusal) => return Err(refusal),
         };
-        let joined = self
-            .event(Action::RegistryJoined)
-            .about(newcomers.pseudonyms);
-        Ok(self.app.office.record(Event { draft, ..joined }).await?)
+        let joined = Event {
+            draft,
+            detail: doubt,
+            ..self.event(Action::RegistryJoined)
+        };
+        Ok(self
+            .app
+            .office
+            .record(joined.about(newcomers.pseudonyms))
+            .await?)
     }
 
     async fn ask(&self, newcomers: &Newcomers, draft_only: bool) -> Result<()> {
@@ -147,5 +164,20 @@ impl Taking {
 
     fn event(&self, action: Action) -> Event {
         registry_event(action, &self.who, &self.registry)
+    }
+}
+
+/// Tries again while no hub answers, for [`PATIENCE`].
+async fn patiently<T, F: Future<Output = Result<T>>>(call: impl Fn() -> F) -> Result<T> {
+    let started = Instant::now();
+    loop {
+        match call().await {
+            Err(Refusal::Site(tamsin_site::Error::Unavailable { .. }))
+                if started.elapsed() < PATIENCE =>
+            {
+                tokio::time::sleep(RETRY_PERIOD.max(started.elapsed())).await;
+            }
+            outcome => return outcome,
+        }
     }
 }

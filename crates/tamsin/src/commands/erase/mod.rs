@@ -15,7 +15,7 @@ use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tamsin_client::shapes::{
-    CERTIFICATES_MAX, EraseRequest, Erasure, IDS_MAX, Outcome, State, hospital_label,
+    CERTIFICATES_MAX, EraseRequest, Erasure, IDS_MAX, ListReach, Outcome, State, hospital_label,
 };
 use tamsin_client::{Client, retry};
 use tamsin_protocol::Pseudonym;
@@ -24,8 +24,8 @@ use tamsin_records::PatientId;
 use self::submitting::{Submitted, submit};
 use crate::exit::Exit;
 use crate::ids::ListFile;
-use crate::progress;
 use crate::target::{PATIENCE, Target};
+use crate::{progress, reach};
 
 /// How often a long wait asks how far the erasures have come.
 const PROGRESS_PERIOD: Duration = Duration::from_secs(2);
@@ -39,6 +39,7 @@ const REQUESTS_AT_ONCE: usize = 4;
 /// state, in the order asked. Asking again for the same patient is harmless, and is the way to see
 /// how far an erasure has come. Exits with 3 if the wait ends first; the erasures go on. Exits with
 /// 4 if the list needs a second person, and is only a draft, or if a linked identifier waits in one.
+/// It also exits with 4 if it is given a file or several ids, and no hospital has ever held any of them.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   tamsin erase net/site-1 MRN-0012345 --reference DSR-42 --certificates proofs/
@@ -66,6 +67,9 @@ pub struct Args {
     /// Only show who would be found, across the network
     #[arg(long, conflicts_with = "certificates")]
     dry_run: bool,
+    /// You have checked the ids, so it is no trouble if no hospital has ever held one of them
+    #[arg(long)]
+    allow_unmatched: bool,
     /// Do not ask first
     #[arg(long, short)]
     yes: bool,
@@ -116,12 +120,17 @@ pub async fn run(args: Args) -> Result<()> {
         preview::confirm(&patients, preview)?;
     }
     let reviewed = shown.as_ref().map(preview::linked_ids);
-    let ids = request(&site, &patients, reviewed.as_deref(), &args).await?;
-    follow(&site, &ids, &args).await
+    let (ids, found) = request(&site, &patients, reviewed.as_deref(), &args).await?;
+    follow(&site, &ids, found, &args).await
 }
 
-/// Waits for erasures that were accepted, and reports them.
-async fn follow(site: &Client, ids: &[Pseudonym], args: &Args) -> Result<()> {
+/// Waits for erasures that were accepted, and reports them with what their list has `found`.
+async fn follow(
+    site: &Client,
+    ids: &[Pseudonym],
+    found: Option<ListReach>,
+    args: &Args,
+) -> Result<()> {
     let is_for_person = crate::prompt::is_interactive() && io::stdout().is_terminal();
     let erasures = watch(site, ids, args.wait, args.timeout)
         .await
@@ -134,7 +143,11 @@ async fn follow(site: &Client, ids: &[Pseudonym], args: &Args) -> Result<()> {
         .unwrap_or_default();
 
     if args.json {
-        println!("{}", serde_json::json!({ "erasures": erasures }));
+        let mut result = serde_json::json!({ "erasures": erasures });
+        if let Some(found) = &found {
+            result["reach"] = serde_json::to_value(found)?;
+        }
+        println!("{result}");
     } else {
         for erasure in &erasures {
             println!("{}", line(erasure, &names, is_for_person));
@@ -148,12 +161,20 @@ async fn follow(site: &Client, ids: &[Pseudonym], args: &Args) -> Result<()> {
             erasures.len()
         );
     }
+    if let Some(found) = &found {
+        eprintln!("{}", reach::summary(found, ids.len() as u64, "ids"));
+    }
     if let Some(folder) = &args.certificates {
         save_certificates(site, &erasures, folder).await?;
     }
     require_no_drafts(&erasures)?;
     require_reached(&erasures, &names, args.wait)?;
-    require_no_doubt(&erasures, &names)
+    require_no_doubt(&erasures, &names)?;
+    let trouble = found.as_ref().and_then(reach::trouble);
+    match trouble.filter(|_| !args.allow_unmatched) {
+        Some(trouble) => Err(Exit::NeedsAttention(trouble).into()),
+        None => Ok(()),
+    }
 }
 
 /// Fails if a hospital may have records of a patient whose erasure is complete.
@@ -188,15 +209,19 @@ pub(super) fn require_no_drafts(erasures: &[Erasure]) -> Result<()> {
     .into())
 }
 
-/// The ids of the erasures, once all are accepted. If the caller has `reviewed` the linked
+/// The ids of the erasures, once all are accepted, and for a list whom it has found. If the caller has `reviewed` the linked
 /// identifiers, no others are erased.
 async fn request(
     site: &Client,
     patients: &[PatientId],
     reviewed: Option<&[Pseudonym]>,
     args: &Args,
-) -> Result<Vec<Pseudonym>> {
+) -> Result<(Vec<Pseudonym>, Option<ListReach>)> {
     let (mut ids, mut drafts, mut count) = (Vec::new(), Vec::new(), 0);
+    let (is_list, mut found) = (
+        args.list.is_given() || patients.len() > 1,
+        ListReach::default(),
+    );
     let checked = preview::check_later_parts(site, patients, args.reference.as_deref()).await;
     checked.context("nothing was erased")?;
     let needs_approval = preview::parts_need_approval(site, patients).await;
@@ -207,10 +232,14 @@ async fn request(
             reference: args.reference.clone(),
             reviewed: reviewed.map(<[_]>::to_vec),
             draft_only,
+            with_reach: is_list,
         };
         let send = || site.request_erasures(&request, State::Accepted);
         match submit(ids.len(), send).await? {
-            Submitted::Accepted(accepted) => ids.extend(accepted),
+            Submitted::Accepted(accepted, part) => {
+                ids.extend(accepted);
+                found.add(part.unwrap_or_default());
+            }
             Submitted::Draft(draft) => {
                 drafts.push(draft);
                 count += some.len();
@@ -219,7 +248,7 @@ async fn request(
         }
     }
     if drafts.is_empty() {
-        return Ok(ids);
+        return Ok((ids, is_list.then_some(found)));
     }
     Err(waits_for_approval(&drafts, count, args))
 }

@@ -10,8 +10,8 @@ use tamsin_client::{Client, retry};
 use tamsin_protocol::Pseudonym;
 use tamsin_records::PatientId;
 
-use crate::prompt;
 use crate::target::PATIENCE;
+use crate::{prompt, reach};
 
 /// Before a question, a longer list would push the totals off the screen.
 const LINES_BEFORE_ASKING: usize = 20;
@@ -31,6 +31,7 @@ pub async fn fetch(site: &Client, patients: &[PatientId]) -> Result<Preview> {
         });
         whole.needs_approval |=
             part.needs_approval || whole.allowance.is_some_and(|sum| sum.needed > sum.left);
+        whole.reach.add(part.reach);
         whole.unknown_sites = part.unknown_sites;
         whole.patients.extend(part.patients);
     }
@@ -142,6 +143,11 @@ fn totals(preview: &Preview) -> String {
         "\nWhose numbers they are: {}.",
         Vec::from_iter(owners).join(", ")
     );
+    if preview.patients.len() > 1 {
+        let count = preview.patients.len() as u64;
+        text += &format!("\n{}", reach::summary(&preview.reach, count, "ids"));
+        text.extend(reach::warning(&preview.reach).map(|warning| format!("\n{warning}")));
+    }
     if let linked @ 1.. = linked_ids(preview).len() {
         text += &format!("\nLinked identifiers that are erased too: {linked}.");
     }

@@ -1,7 +1,7 @@
 //! Sending one request to erase, and saying no more of a failure than is known.
 
 use anyhow::{Context, Result};
-use tamsin_client::shapes::Receipt;
+use tamsin_client::shapes::{ListReach, Receipts};
 use tamsin_client::{Error, retry_change};
 use tamsin_protocol::Pseudonym;
 
@@ -13,8 +13,8 @@ const UNKNOWN: &str = "not all erasures were confirmed, but they may have been c
 
 /// What a site has made of a request.
 pub enum Submitted {
-    /// With the ids of the erasures.
-    Accepted(Vec<Pseudonym>),
+    /// With the ids of the erasures, and what they found if the request asked for that.
+    Accepted(Vec<Pseudonym>, Option<ListReach>),
     /// With the id of the draft.
     Draft(String),
 }
@@ -22,13 +22,12 @@ pub enum Submitted {
 /// Calls `send` until its outcome is known. So many erasures of the same list were accepted `earlier`.
 pub async fn submit<F>(earlier: usize, send: impl Fn() -> F) -> Result<Submitted>
 where
-    F: Future<Output = Result<Vec<Receipt>, Error>>,
+    F: Future<Output = Result<Receipts, Error>>,
 {
     let error = match retry_change(PATIENCE, send).await {
-        Ok(receipts) => {
-            return Ok(Submitted::Accepted(
-                receipts.iter().map(|receipt| receipt.id).collect(),
-            ));
+        Ok(Receipts { erasures, reach }) => {
+            let ids = erasures.iter().map(|receipt| receipt.id).collect();
+            return Ok(Submitted::Accepted(ids, reach));
         }
         Err(error) => error,
     };
