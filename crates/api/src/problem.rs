@@ -148,7 +148,6 @@ impl Refusal {
                     (StatusCode::UNPROCESSABLE_ENTITY, "too-many-identifiers")
                 }
             },
-            Self::Site(Site::PartlyLinked { .. }) => (StatusCode::CONFLICT, "partly-applied"),
             Self::NotPrefetched(_) => (StatusCode::PRECONDITION_FAILED, "not-prefetched"),
             Self::TooLarge
             | Self::TooMuch(_)

@@ -369,6 +369,10 @@ pub enum Event {
         quota: Quota,
         bytes: u64,
     },
+    /// A long request of links is accepted whole. This is of the third vocabulary.
+    LongRequest(Box<crate::LongRequest>),
+    /// The links in this entry complete these rows of long requests. This is of the third vocabulary.
+    RowsWritten(Vec<crate::Position>),
 }
 
 /// The terms on which a federation starts.

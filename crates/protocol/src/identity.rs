@@ -271,9 +271,11 @@ pub enum LinkAction {
     RecallCharts(Vec<crate::RecalledChart>),
     /// Like [`LinkAction::RecallLinks`], also for links that the ledger has as withdrawn.
     RecallRestorations(Vec<Vec<Identifier>>),
-    /// Changes nothing, but is refused if giving these lists that state in several calls would make a
-    /// person too large, or withdraw a link of an erased identifier.
-    Rehearse(LinkState, Vec<Vec<Identifier>>),
+    /// Gives the links of these lists that state, all of them or none, although they are too many for
+    /// one entry. See [`LongRequest`](crate::LongRequest). The reply says nothing of any list.
+    Long(LinkState, Vec<Vec<Identifier>>),
+    /// Changes nothing, and is answered as these lists of such a request would have been by themselves.
+    Report(LinkState, Vec<Vec<Identifier>>),
 }
 
 impl LinkChange {
@@ -311,13 +313,14 @@ impl LinkChange {
             | LinkAction::RecallWithdrawals(lists)
             | LinkAction::RecallLinks(lists)
             | LinkAction::RecallRestorations(lists)
+            | LinkAction::Report(_, lists)
             | LinkAction::Withdraw(lists) => {
                 lists.iter().map(|list| Self::links_in(list).max(1)).sum()
             }
             LinkAction::RecallCharts(charts) => {
                 charts.iter().map(|chart| chart.identifiers()).sum()
             }
-            LinkAction::Rehearse(_, lists) => lists.iter().map(|list| list.len().max(1)).sum(),
+            LinkAction::Long(_, lists) => lists.iter().map(|list| list.len().max(1)).sum(),
             LinkAction::Cancel(links) => links.len(),
             LinkAction::Assert(charts) => charts
                 .iter()
@@ -335,7 +338,8 @@ impl LinkChange {
             | LinkAction::RecallWithdrawals(lists)
             | LinkAction::RecallLinks(lists)
             | LinkAction::RecallRestorations(lists)
-            | LinkAction::Rehearse(_, lists)
+            | LinkAction::Long(_, lists)
+            | LinkAction::Report(_, lists)
             | LinkAction::Withdraw(lists) => {
                 lists.iter().flatten().map(|end| end.pseudonym).collect()
             }

@@ -59,16 +59,6 @@ pub enum Error {
         /// Why not.
         refusal: LinkRefusal,
     },
-    /// The same, in a request that was too large for one ledger write.
-    #[error("row {}: {refusal}. The first {kept} rows WERE applied, and no others", row + 1)]
-    PartlyLinked {
-        /// Which list, counted from zero.
-        row: usize,
-        /// Why not.
-        refusal: LinkRefusal,
-        /// How many lists were applied.
-        kept: usize,
-    },
     /// It passes a limit, which the text names.
     #[error("{0}")]
     TooMuch(String),

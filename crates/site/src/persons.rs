@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tamsin_protocol::hub::CALL_PATIENTS_MAX;
+use tamsin_protocol::hub::{CALL_PATIENTS_MAX, STEP_PAIRS};
 use tamsin_protocol::site::ClientRequest;
 use tamsin_protocol::{
     Answer, DRAFT_PAGE_LINKS, Identifier, LinkAction, LinkChange, LinkRefusal, LinkState, Linked,
@@ -13,16 +13,13 @@ use tamsin_records::PatientId;
 
 use crate::{Error, Site};
 
-/// The leader does nothing else while it takes a call, so lists that need several go in small ones.
-const PART_LINKS: usize = 10_000;
-
 impl Site {
     /// Makes, restores or withdraws the links within each list, as `action` says, in the name of
     /// `who`, who may be [limited](LinkChange::is_limited) to speaking for this hospital. The lists
     /// were made of `ids`.
     ///
-    /// Lists that fit one call go in one, so the leader takes all of them or none. Longer ones are
-    /// judged together before the first part is written.
+    /// The leader takes all the lists or none. If they are too long for one reply, it is then asked
+    /// what has become of them, a part at a time.
     pub async fn change_links(
         &self,
         who: &str,
@@ -45,30 +42,25 @@ impl Site {
             .filter(|id| systems.is_of_this_hospital(id))
             .filter_map(|id| systems.key(id).0);
         let local_systems = BTreeSet::from_iter(local.map(|system| self.tag_of(system)));
-        let weight = |list: &Vec<Identifier>| LinkChange::links_in(list).max(1);
-        let parts = match lists.iter().map(weight).sum::<usize>() {
-            ..=CALL_PATIENTS_MAX => vec![lists],
-            _ => batches(lists, PART_LINKS, weight),
-        };
         let change = |action| LinkChange {
             is_limited,
             local_systems: local_systems.clone(),
             ..LinkChange::new(self.tag_of(who), action)
         };
-        if parts.len() > 1
-            && let Some(rehearsal) = rehearsal_of(action(lists.to_vec()))
-        {
-            self.send_links(change(rehearsal)).await?;
-        }
+        let weight = |list: &Vec<Identifier>| LinkChange::links_in(list).max(1);
+        let is_long = lists.iter().map(weight).sum::<usize>() > CALL_PATIENTS_MAX;
+        let (state, whole) = match action(lists.to_vec()) {
+            LinkAction::Add(whole) if is_long => (LinkState::Made, whole),
+            LinkAction::Restore(whole) if is_long => (LinkState::Restored, whole),
+            LinkAction::Withdraw(whole) if is_long => (LinkState::Withdrawn, whole),
+            action => return self.send_links(change(action)).await,
+        };
+        self.send_links(change(LinkAction::Long(state, whole)))
+            .await?;
         let (mut all, mut kept) = (Linked::default(), 0);
-        for some in parts {
-            let linked = match self.send_links(change(action(some.to_vec()))).await {
-                Err(Error::Link { row, refusal }) if kept > 0 => {
-                    let row = kept + row;
-                    return Err(Error::PartlyLinked { row, refusal, kept });
-                }
-                outcome => outcome?,
-            };
+        for some in batches(lists, STEP_PAIRS, weight) {
+            let report = LinkAction::Report(state, some.to_vec());
+            let linked = self.send_links(change(report)).await?;
             all.erasures.extend(linked.erasures);
             all.waiting.extend(linked.waiting);
             all.doubtful.extend(linked.doubtful);
@@ -93,7 +85,7 @@ impl Site {
     /// Shows the ledger versions of charts from the audit trail. Returns the charts on which the two disagree.
     pub async fn recall_charts(&self, charts: &[RecalledChart]) -> Result<Vec<Pseudonym>, Error> {
         let (parts, mut lacking) = (
-            batches(charts, PART_LINKS, RecalledChart::identifiers),
+            batches(charts, STEP_PAIRS, RecalledChart::identifiers),
             Vec::new(),
         );
         for some in parts.into_iter().filter(|some| !some.is_empty()) {
@@ -216,17 +208,6 @@ impl Site {
             other => Err(other.into()),
         }
     }
-}
-
-/// What asks the leader whether it would refuse a client's `action`.
-fn rehearsal_of(action: LinkAction) -> Option<LinkAction> {
-    let (state, lists) = match action {
-        LinkAction::Add(lists) => (LinkState::Made, lists),
-        LinkAction::Restore(lists) => (LinkState::Restored, lists),
-        LinkAction::Withdraw(lists) => (LinkState::Withdrawn, lists),
-        _ => return None,
-    };
-    Some(LinkAction::Rehearse(state, lists))
 }
 
 /// Cuts `items` into runs that weigh at most `limit`, or that have one item.

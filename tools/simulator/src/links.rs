@@ -201,7 +201,9 @@ impl Links {
                 (LinkState::Cancelled, (list, pairs))
             }
             LinkAction::Assert(_) => unreachable!("charts have a model of their own"),
-            LinkAction::Rehearse(..) => unreachable!("simulated requests fit one call"),
+            LinkAction::Long(..) | LinkAction::Report(..) => {
+                unreachable!("simulated requests fit one call")
+            }
             LinkAction::RecallWithdrawals(_)
             | LinkAction::RecallLinks(_)
             | LinkAction::RecallRestorations(_)

@@ -42,7 +42,8 @@ pub struct Options {
 /// From then on, erasing any of them erases them all. A link to a person who is erased already
 /// opens a new request if the caller may erase and needs no approval, and is otherwise a draft for
 /// the privacy office. A link that was withdrawn stays withdrawn, and the reply names its row. If a
-/// row is refused, no row is kept, unless the request has over 50,000 pairs of ids. That goes in parts.
+/// row is refused, no row is kept. A request that gets 503 takes effect whole or not at all,
+/// and is safe to send again.
 ///
 /// The role `load` may name only this hospital's ids and shared numbers. Where its links alone would
 /// join charts of other hospitals, an erasure leaves a draft instead of following them.
@@ -51,7 +52,6 @@ pub struct Options {
     responses(
         (status = 200, description = "The links are durable.", body = LinkReply),
         (status = 204, description = "With `check_only`: the body is sound."),
-        (status = 409, description = "A request with over 50,000 pairs was applied in part (`partly-applied`). The problem says which row was refused, and how many rows stand."),
     )
 )]
 pub async fn link(
@@ -394,7 +394,8 @@ pub(super) async fn erase_late_ends(
 /// Withdraw links that were wrong
 ///
 /// A link stays withdrawn if it is sent later, even one that had never been made. If a row is refused,
-/// no row is withdrawn, unless the request has over 50,000 pairs of ids. That goes in parts.
+/// no row is withdrawn. A request that gets 503 takes effect whole or not at all,
+/// and is safe to send again.
 ///
 /// The role `load` takes back only the lists that tokens with that role have sent from this hospital,
 /// and its `still_linked` counts only those.
@@ -403,7 +404,7 @@ pub(super) async fn erase_late_ends(
     responses(
         (status = 204, description = "With `check_only`: the body is sound."),
         (status = 200, description = "The withdrawal is durable.", body = WithdrawReply),
-        (status = 409, description = "An end of a link is erased, which cannot be undone. Or a request with over 50,000 pairs was applied in part (`partly-applied`). The problem says which row was refused, and how many rows stand."),
+        (status = 409, description = "An end of a link is erased, which cannot be undone."),
     )
 )]
 pub async fn withdraw(

@@ -248,7 +248,7 @@ async fn send_calls(
             continue;
         }
         let lacking = match send(app, sender, action, &lists).await {
-            Err(Error::Link { .. } | Error::PartlyLinked { .. }) => {
+            Err(Error::Link { .. }) => {
                 if part.len() > 1 {
                     parts.extend([later, earlier]);
                 }

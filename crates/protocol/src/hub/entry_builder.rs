@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 
+use super::long_linking::LongWork;
 use super::quota::{OVERHEAD_BYTES, Purpose, Quotas};
 use crate::state::{Effort, Graph};
 use crate::{
@@ -72,6 +73,7 @@ pub(super) struct EntryBuilder<'a> {
     /// How many identifiers its persons list.
     pub(super) listed: usize,
     pub(super) links: Graph<'a>,
+    pub(super) long: LongWork,
     pub(super) effort: Effort,
     /// The positions that it has given to drafts as their ids.
     pub(super) draft_ids: BTreeSet<Position>,
@@ -108,6 +110,7 @@ impl<'a> EntryBuilder<'a> {
             origins: HashMap::new(),
             listed: 0,
             links: state.links().graph(),
+            long: LongWork::default(),
             effort: Effort::default(),
             draft_ids: BTreeSet::new(),
             unnoted: BTreeSet::new(),

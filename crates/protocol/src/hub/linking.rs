@@ -10,7 +10,7 @@ use super::quota::{OVERHEAD_BYTES, Purpose, Quotas};
 use crate::state::{Graph, Pair, ends};
 use crate::{
     Author, Event, Identifier, LinkAction, LinkChange, LinkRefusal, LinkState, ListMark, LogIndex,
-    PairRemark, PatientLink, Pseudonym, Remark, Reply, SiteId, Tag, encoded_bytes,
+    PairRemark, PatientLink, Position, Pseudonym, Remark, Reply, SiteId, Tag, encoded_bytes,
 };
 
 /// How far back a leader looks for the first sending of a repeated call.
@@ -26,7 +26,25 @@ pub(super) struct Attempt<'a> {
     is_in_doubt: bool,
 }
 
+/// One list of a call that makes links.
+#[derive(Clone, Copy)]
+pub(super) struct Row<'r> {
+    pub(super) sender: Sender,
+    /// See [`LinkChange::local_systems`].
+    pub(super) local_systems: &'r BTreeSet<Tag>,
+    /// Whether the sender asks to restore links that were withdrawn.
+    pub(super) restores: bool,
+    /// Counted from zero.
+    pub(super) place: usize,
+    pub(super) list: &'r [Identifier],
+}
+
 impl Attempt<'_> {
+    /// How many words and remarks it has.
+    pub(super) fn changes(&self) -> usize {
+        self.changed.len() + self.remarks.len()
+    }
+
     /// Adds a word that a client has called for, with the remarks that go with it.
     fn say_anew(&mut self, link: PatientLink) {
         let pair = self.graph.pair(link.ends);
@@ -46,6 +64,38 @@ impl Attempt<'_> {
             self.note_all(link.ends, vec![Remark::Limited { list, position }]);
         }
         self.say_anew(link);
+    }
+
+    /// A link that the ledger does not know is withdrawn too, and so is one that was withdrawn before:
+    /// the ledger may have lost a word to the contrary, and not know it yet.
+    fn retract(
+        &mut self,
+        reply: &mut LinkReply,
+        Sender { author, is_limited }: Sender,
+        links: Vec<PatientLink>,
+        state: LinkState,
+        position: Position,
+    ) {
+        reply.withdraws = true;
+        for link in links {
+            let pair = self.graph.pair(link.ends);
+            let is_cancelled = state == LinkState::Cancelled;
+            if is_cancelled && pair.is_full() && pair.list_of(&link).is_none() {
+                continue;
+            }
+            if is_limited && pair.list_of(&link).is_some() {
+                let list = link.list.hash;
+                self.note_all(link.ends, vec![Remark::Limited { list, position }]);
+            }
+            self.say_anew(PatientLink {
+                state,
+                seconded: is_cancelled && (is_limited || pair.has_other_list(&link)),
+                author,
+                position,
+                ..link
+            });
+            reply.links.push(link);
+        }
     }
 
     fn note_all(&mut self, ends: [Pseudonym; 2], remarks: Vec<Remark>) {
@@ -79,7 +129,7 @@ impl Attempt<'_> {
     }
 }
 
-fn refuse<T>(row: usize, refusal: LinkRefusal) -> Result<T, Reply> {
+pub(super) fn refuse<T>(row: usize, refusal: LinkRefusal) -> Result<T, Reply> {
     Err(Reply::LinkRefused(row, refusal))
 }
 
@@ -98,6 +148,7 @@ impl<'a> EntryBuilder<'a> {
         if let LinkAction::Add(lists)
         | LinkAction::AddForErasure(lists)
         | LinkAction::Restore(lists)
+        | LinkAction::Long(_, lists)
         | LinkAction::Withdraw(lists) = &change.action
             && self.state.erasures().has_unresolved()
         {
@@ -110,7 +161,9 @@ impl<'a> EntryBuilder<'a> {
                 return Err(Reply::held_back());
             }
         }
-        if let LinkAction::Add(_) | LinkAction::Assert(_) = change.action {
+        if let LinkAction::Add(_) | LinkAction::Long(LinkState::Made, _) | LinkAction::Assert(_) =
+            change.action
+        {
             self.await_trails(|| change.pseudonyms().into_iter().any(|id| self.is_erased(id)))?;
         }
         let local = &change.local_systems;
@@ -136,36 +189,51 @@ impl<'a> EntryBuilder<'a> {
             LinkAction::RecallLinks(lists) => self.recall_links(quotas, sender, lists, false),
             LinkAction::RecallRestorations(lists) => self.recall_links(quotas, sender, lists, true),
             LinkAction::RecallCharts(charts) => self.recall_charts(quotas, sender, charts),
-            LinkAction::Rehearse(state, lists) => self.rehearse(sender, *state, lists),
+            LinkAction::Long(state, lists) => {
+                self.accept_long(quotas, sender, change, (*state, lists))
+            }
+            LinkAction::Report(state, lists) => Ok(self.report_rows(sender, *state, lists)),
         }
     }
 
     /// A new link between every two identifiers of `list`, all at the next position.
     pub(super) fn links_in(&mut self, list: &[Identifier], author: Author) -> Vec<PatientLink> {
         let position = self.next_position();
+        self.links_at(list, author, position).collect()
+    }
+
+    /// The same at `position`.
+    pub(super) fn links_at(
+        &self,
+        list: &[Identifier],
+        author: Author,
+        position: Position,
+    ) -> impl Iterator<Item = PatientLink> + use<> {
         let sorted = list
             .iter()
             .sorted()
             .dedup_by(|a, b| a.pseudonym == b.pseudonym)
+            .map(|&end| (end, self.is_erased(end.pseudonym)))
             .collect_vec();
-        let is_late = sorted.iter().any(|end| self.is_erased(end.pseudonym));
         let list = ListMark {
-            hash: ListMark::hash_of(sorted.iter().map(|end| end.pseudonym)),
-            late: is_late,
+            hash: ListMark::hash_of(sorted.iter().map(|(end, _)| end.pseudonym)),
+            late: sorted.iter().any(|&(_, is_erased)| is_erased),
         };
-        let pairs = sorted.into_iter().tuple_combinations();
-        pairs
-            .map(|(one, other)| PatientLink {
+        let pairs = (0..sorted.len()).tuple_combinations();
+        pairs.map(move |(lesser, greater)| {
+            let [(one, is_one_erased), (other, is_other_erased)] =
+                [sorted[lesser], sorted[greater]];
+            PatientLink {
                 ends: ends(one.pseudonym, other.pseudonym),
                 systems: [one.system, other.system],
                 state: LinkState::Made,
-                late: is_late && (self.is_erased(one.pseudonym) || self.is_erased(other.pseudonym)),
+                late: is_one_erased || is_other_erased,
                 seconded: false,
                 list,
                 author,
                 position,
-            })
-            .collect()
+            }
+        })
     }
 
     fn link(
@@ -177,76 +245,17 @@ impl<'a> EntryBuilder<'a> {
         restores: bool,
         purpose: Purpose,
     ) -> Result<LinkReply, Reply> {
-        let (attempt, reply) = self.try_links(sender, local_systems, lists, restores)?;
-        self.commit_links(quotas, sender.author.site, attempt, purpose)?;
-        Ok(reply)
-    }
-
-    pub(super) fn try_links(
-        &mut self,
-        sender @ Sender { author, .. }: Sender,
-        local_systems: &BTreeSet<Tag>,
-        lists: &[Vec<Identifier>],
-        restores: bool,
-    ) -> Result<(Attempt<'a>, LinkReply), Reply> {
         let (mut attempt, mut reply) = (self.attempt(), LinkReply::default());
-        for (row, list) in lists.iter().enumerate() {
-            let mut links = self.links_in(list, author);
-            let pairs = links.iter().map(|link| attempt.graph.pair(link.ends));
-            let pairs = pairs.map(Pair::without_question).collect_vec();
-            if self.is_barred_only_by_other_feeds(sender, &links, &pairs) {
-                let hospital = self.state.governance().original(author.site);
-                for link in &mut links {
-                    link.list.hash = link.list.hash_for(hospital);
-                }
-            }
-            let mut named = std::iter::zip(&links, &pairs);
-            let restores = restores && pairs.iter().all(|pair| self.may_restore(sender, pair));
-            // A full pair is not needed if another identifier of the list is joined to both its ends.
-            let has_centre = list.iter().any(|end| {
-                let mut full = named.clone().filter(|(_, pair)| pair.is_full());
-                full.all(|(link, _)| !link.ends.contains(&end.pseudonym))
-            });
-            if !restores && named.any(|(link, pair)| self.bars(sender, pair, *link)) {
-                reply.withdrawn.push(row);
-                continue;
-            }
-            for (mut link, pair) in std::iter::zip(links, pairs) {
-                // However a feed has filled a pair, there is room for the list of just its two ends.
-                let takes_spare_room =
-                    pair.list_of(&link).is_none() && self.has_spare_room_for(sender, &pair);
-                if takes_spare_room {
-                    link.list.hash = ListMark::hash_of(link.ends.into_iter());
-                }
-                let is_spent = link.late && link.ends.iter().all(|&end| self.is_erased(end));
-                match pair.list_of(&link) {
-                    _ if is_spent && pair.summary().is_some_and(|known| known.holds()) => {}
-                    None if has_centre && takes_spare_room => continue,
-                    None if pair.is_full() && !takes_spare_room => {
-                        return refuse(row, LinkRefusal::TooManyLists);
-                    }
-                    Some(_) if sender.is_limited => {}
-                    // Written even if the link holds, since the ledger may have lost a withdrawal.
-                    _ if restores => {
-                        let state = LinkState::Restored;
-                        attempt.say_for(sender, PatientLink { state, ..link });
-                    }
-                    None => attempt.say_for(sender, link),
-                    Some(_) if pair.is_list_limited(&link) => attempt.say_anew(link),
-                    Some(_) => {}
-                }
-                let known = pair.list_of(&link);
-                if !is_spent && known.is_some_and(|known| known.author.site != author.site) {
-                    let (ends, list, site) = (link.ends, link.list.hash, author.site);
-                    let remark = Remark::Repeated { list, site };
-                    attempt.note(PairRemark { ends, remark });
-                }
-                let are_local = link.systems.map(|system| local_systems.contains(&system));
-                if !is_spent && are_local.contains(&true) {
-                    attempt.note_all(link.ends, vec![Remark::Local(are_local)]);
-                }
-                reply.links.push(link);
-            }
+        for (place, list) in lists.iter().enumerate() {
+            let links = self.links_in(list, sender.author);
+            let row = Row {
+                sender,
+                local_systems,
+                restores,
+                place,
+                list,
+            };
+            self.link_row(&mut attempt, &mut reply, row, links)?;
         }
         // Erased identifiers count too, or a placeholder that was once erased would erase all who
         // are linked to it, one by one.
@@ -254,7 +263,92 @@ impl<'a> EntryBuilder<'a> {
         if let Some(row) = self.too_large(sender, &attempt.graph, firsts).next() {
             return refuse(row, LinkRefusal::TooMany);
         }
-        Ok((attempt, reply))
+        self.commit_links(quotas, sender.author.site, attempt, purpose)?;
+        Ok(reply)
+    }
+
+    /// Looks up the pairs of one row's `links`, and gives those the hash under which `sender` may
+    /// send them. Also returns whether a withdrawal bars the row.
+    pub(super) fn prepare_row(
+        &self,
+        graph: &Graph,
+        sender: Sender,
+        links: &mut [PatientLink],
+    ) -> (Vec<Pair>, bool) {
+        let pairs = links.iter().map(|link| graph.pair(link.ends));
+        let pairs = pairs.map(Pair::without_question).collect_vec();
+        if self.is_barred_only_by_other_feeds(sender, links, &pairs) {
+            let hospital = self.state.governance().original(sender.author.site);
+            for link in &mut *links {
+                link.list.hash = link.list.hash_for(hospital);
+            }
+        }
+        let mut named = std::iter::zip(&*links, &pairs);
+        let is_barred = named.any(|(link, pair)| self.bars(sender, pair, *link));
+        (pairs, is_barred)
+    }
+
+    /// Makes the `links` of one row, unless it stays withdrawn. If a pair has no room for the list,
+    /// the row is refused, and the attempt has its other pairs.
+    pub(super) fn link_row(
+        &self,
+        attempt: &mut Attempt<'a>,
+        reply: &mut LinkReply,
+        row @ Row { sender, .. }: Row,
+        mut links: Vec<PatientLink>,
+    ) -> Outcome {
+        let (pairs, is_barred) = self.prepare_row(&attempt.graph, sender, &mut links);
+        let restores = row.restores && pairs.iter().all(|pair| self.may_restore(sender, pair));
+        if !restores && is_barred {
+            reply.withdrawn.push(row.place);
+            return Ok(());
+        }
+        // A full pair is not needed if another identifier of the list is joined to both its ends.
+        let has_centre = row.list.iter().any(|end| {
+            let mut full = std::iter::zip(&links, &pairs).filter(|(_, pair)| pair.is_full());
+            full.all(|(link, _)| !link.ends.contains(&end.pseudonym))
+        });
+        let mut outcome = Ok(());
+        for (mut link, pair) in std::iter::zip(links, pairs) {
+            // However a feed has filled a pair, there is room for the list of just its two ends.
+            let takes_spare_room =
+                pair.list_of(&link).is_none() && self.has_spare_room_for(sender, &pair);
+            if takes_spare_room {
+                link.list.hash = ListMark::hash_of(link.ends.into_iter());
+            }
+            let is_spent = link.late && link.ends.iter().all(|&end| self.is_erased(end));
+            match pair.list_of(&link) {
+                _ if is_spent && pair.summary().is_some_and(|known| known.holds()) => {}
+                None if has_centre && takes_spare_room => continue,
+                None if pair.is_full() && !takes_spare_room => {
+                    outcome = refuse(row.place, LinkRefusal::TooManyLists);
+                    continue;
+                }
+                Some(_) if sender.is_limited => {}
+                // Written even if the link holds, since the ledger may have lost a withdrawal.
+                _ if restores => {
+                    let state = LinkState::Restored;
+                    attempt.say_for(sender, PatientLink { state, ..link });
+                }
+                None => attempt.say_for(sender, link),
+                Some(_) if pair.is_list_limited(&link) => attempt.say_anew(link),
+                Some(_) => {}
+            }
+            let known = pair.list_of(&link);
+            if !is_spent && known.is_some_and(|known| known.author.site != sender.author.site) {
+                let (ends, list, site) = (link.ends, link.list.hash, sender.author.site);
+                let remark = Remark::Repeated { list, site };
+                attempt.note(PairRemark { ends, remark });
+            }
+            let are_local = link
+                .systems
+                .map(|system| row.local_systems.contains(&system));
+            if !is_spent && are_local.contains(&true) {
+                attempt.note_all(link.ends, vec![Remark::Local(are_local)]);
+            }
+            reply.links.push(link);
+        }
+        outcome
     }
 
     fn withdraw(
@@ -271,13 +365,28 @@ impl<'a> EntryBuilder<'a> {
         {
             return refuse(row, LinkRefusal::Erased);
         }
+        let (mut attempt, mut reply) = (self.attempt(), LinkReply::default());
+        let position = self.next_position();
+        self.withdraw_links(&mut attempt, &mut reply, sender, links, position);
+        self.commit_links(quotas, author.site, attempt, Purpose::Load)?;
+        reply.still_linked = self.still_linked(sender, lists.iter().map(Vec::as_slice));
+        Ok(reply)
+    }
+
+    /// Withdraws the pairs of `links`, or only its own lists on them if `sender` is limited.
+    pub(super) fn withdraw_links(
+        &self,
+        attempt: &mut Attempt<'a>,
+        reply: &mut LinkReply,
+        sender: Sender,
+        links: Vec<PatientLink>,
+        position: Position,
+    ) {
         let (links, state) = match sender.is_limited {
             true => (self.own_lists(sender, links), LinkState::Cancelled),
             false => (links, LinkState::Withdrawn),
         };
-        let mut reply = self.retract(quotas, sender, links, state, Purpose::Load)?;
-        reply.still_linked = self.still_linked(sender, lists.iter().map(Vec::as_slice));
-        Ok(reply)
+        attempt.retract(reply, sender, links, state, position);
     }
 
     /// The first row that names an erased identifier.
@@ -287,7 +396,7 @@ impl<'a> EntryBuilder<'a> {
     }
 
     /// The rows of which two identifiers are one person.
-    fn still_linked<'l>(
+    pub(super) fn still_linked<'l>(
         &self,
         sender: Sender,
         lists: impl Iterator<Item = &'l [Identifier]>,
@@ -343,43 +452,10 @@ impl<'a> EntryBuilder<'a> {
         if !shown.iter().all(may_cancel) {
             return refuse(0, LinkRefusal::Decided);
         }
-        let state = LinkState::Cancelled;
-        self.retract(quotas, sender, shown.to_vec(), state, Purpose::Erasure)
-    }
-
-    /// A link that the ledger does not know is withdrawn too, and so is one that was withdrawn before:
-    /// the ledger may have lost a word to the contrary, and not know it yet.
-    fn retract(
-        &mut self,
-        quotas: &mut Quotas,
-        Sender { author, is_limited }: Sender,
-        links: Vec<PatientLink>,
-        state: LinkState,
-        purpose: Purpose,
-    ) -> Result<LinkReply, Reply> {
         let (mut attempt, mut reply) = (self.attempt(), LinkReply::default());
-        reply.withdraws = true;
-        let position = self.next_position();
-        for link in links {
-            let pair = attempt.graph.pair(link.ends);
-            let is_cancelled = state == LinkState::Cancelled;
-            if is_cancelled && pair.is_full() && pair.list_of(&link).is_none() {
-                continue;
-            }
-            if is_limited && pair.list_of(&link).is_some() {
-                let list = link.list.hash;
-                attempt.note_all(link.ends, vec![Remark::Limited { list, position }]);
-            }
-            attempt.say_anew(PatientLink {
-                state,
-                seconded: is_cancelled && (is_limited || pair.has_other_list(&link)),
-                author,
-                position,
-                ..link
-            });
-            reply.links.push(link);
-        }
-        self.commit_links(quotas, author.site, attempt, purpose)?;
+        let (state, position) = (LinkState::Cancelled, self.next_position());
+        attempt.retract(&mut reply, sender, shown.to_vec(), state, position);
+        self.commit_links(quotas, sender.author.site, attempt, Purpose::Erasure)?;
         Ok(reply)
     }
 
@@ -421,7 +497,7 @@ impl<'a> EntryBuilder<'a> {
         self.add_attempt(attempt);
     }
 
-    fn add_attempt(&mut self, attempt: Attempt<'a>) {
+    pub(super) fn add_attempt(&mut self, attempt: Attempt<'a>) {
         if !attempt.remarks.is_empty() {
             self.events.push(Event::Remarks(attempt.remarks));
         }

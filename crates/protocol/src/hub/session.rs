@@ -123,6 +123,8 @@ impl Session {
 #[derive(Default)]
 pub(super) struct Calls {
     queue: VecDeque<(CallId, Call, usize)>,
+    /// How many of the first of those wait for the rows of a long request of links.
+    passed: usize,
     /// Long lookups, each with when it came. They wait apart, so that they hold up no other call.
     lookups: VecDeque<(Millis, (CallId, Call, usize))>,
     bytes: usize,
@@ -148,10 +150,27 @@ impl Calls {
         has_room
     }
 
-    pub(super) fn pop(&mut self) -> Option<(CallId, Call, usize)> {
-        self.queue
-            .pop_front()
-            .inspect(|(.., bytes)| self.bytes -= bytes)
+    /// Takes the first call that `is_ready`, which is asked once about each until [`Self::rewind`].
+    /// No change of links passes another.
+    pub(super) fn pop(
+        &mut self,
+        mut is_ready: impl FnMut(&Call) -> bool,
+    ) -> Option<(CallId, Call, usize)> {
+        let is_link = |(_, call, _): &(CallId, Call, usize)| matches!(call, Call::Link(_));
+        while let Some(next) = self.queue.get(self.passed) {
+            let would_pass = is_link(next) && self.queue.range(..self.passed).any(is_link);
+            if !would_pass && is_ready(&next.1) {
+                self.bytes -= next.2;
+                return self.queue.remove(self.passed);
+            }
+            self.passed += 1;
+        }
+        None
+    }
+
+    /// Gives the calls that were not ready another turn.
+    pub(super) fn rewind(&mut self) {
+        self.passed = 0;
     }
 
     pub(super) fn has_erasure(&self) -> bool {

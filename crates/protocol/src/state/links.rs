@@ -443,6 +443,13 @@ impl Graph<'_> {
         self.pairs.insert([one, other], pair);
     }
 
+    /// Whether the ledger has ever had a withdrawal or a cancellation on any pair of `pseudonym`.
+    pub(crate) fn has_retraction(&self, pseudonym: Pseudonym) -> bool {
+        let lists = &self.written.retracted_lists;
+        let mut own = lists.group((pseudonym, [0; 4]), |(end, _)| end);
+        own.next().is_some()
+    }
+
     /// Whether any chart has been asserted.
     pub(crate) fn has_charts(&self) -> bool {
         !self.numbers.is_empty() || self.written.has_charts

@@ -31,6 +31,7 @@ mod limits;
 mod links;
 mod lists;
 mod long_leases;
+mod long_requests;
 mod lookups;
 mod losses;
 mod lost_leases;

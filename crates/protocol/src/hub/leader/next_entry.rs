@@ -154,6 +154,10 @@ impl LeaderState {
         }
         self.add_lookups(&mut entry);
         if trusted {
+            // Any call that needs such a row has it written first, so this can yield to all else.
+            if entry.events.is_empty() {
+                entry.write_oldest_rows();
+            }
             let hold = self
                 .keeping
                 .continuity
@@ -290,12 +294,14 @@ impl LeaderState {
         // Who goes first changes with each entry, since the last in line may find it full.
         let first = entry.state.last_index() as usize % callers.len().max(1);
         callers.rotate_left(first);
+        callers.iter_mut().for_each(|it| it.calls.rewind());
         let mut bytes = 0;
         while !callers.is_empty() {
             callers.retain_mut(|session| {
-                let has_room = !entry.sealed && bytes < SHARE_BYTES;
+                let has_room = !entry.sealed && !entry.long.accepts && bytes < SHARE_BYTES;
+                let is_ready = |call: &Call| entry.make_way_for(call);
                 let Some((id, mut call, call_bytes)) =
-                    has_room.then(|| session.calls.pop()).flatten()
+                    has_room.then(|| session.calls.pop(is_ready)).flatten()
                 else {
                     return false;
                 };
