@@ -1,5 +1,7 @@
 # A refused request kept its first links
 
+This is fixed: [a long request is one entry](a-long-request-is-one-entry.md).
+
 **How it showed.** An independent test of the journal's and the documents' own admissions found it. A request of 12,002 rows got 422 for its last. An erasure then followed the link in its first.
 
 **Cause.** The site cut a request into calls of 10,000 links, each judged and written by itself. Charts and withdrawals were cut alike.
@@ -13,7 +15,7 @@ The leader joins each id only to the first of its list, which gives the same per
 
 **Cost.** The leader may spend five times as long on one call. A request in parts takes one more call.
 
-**What is left.** Another link or erasure can come between the rehearsal and a later part, as [a script](../tests/known_bugs/inputs/long_request_of_links_is_overtaken_and_stands_in_part.py) shows. Holding those back would let a feed delay erasures. The rehearsal also does not count the lists on each pair, tries only 50,000 pairs of the large persons, and is skipped under a hub of d5d8d780.
+**What is left.** Another link or erasure can come between the rehearsal and a later part, as a script shows. Holding those back would let a feed delay erasures. The rehearsal also does not count the lists on each pair, tries only 50,000 pairs of the large persons, and is skipped under a hub of d5d8d780.
 In these cases the reply is 409, with the number of rows that stand.
 
 **Tests.** `test_a_refused_request_keeps_none_of_its_links` in `tests/test_whole_calls.py`. It fails on the last release. All four cases of `test_nor_does_one_that_needs_several_writes` were seen to fail without the rehearsal.

@@ -2,6 +2,7 @@
 
 import ssl
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from datetime import date
 from pathlib import Path
 from typing import Any
@@ -99,9 +100,46 @@ def test_nor_does_one_that_needs_several_writes(
     site.withdraw_links([["x-2", "y-2"]])
     net.erase("site-1", ["erased"])
     links = {"links": [*PERSONS, last_row]}
-    (reply,) = eventually(lambda: [r for r in [net.call("site-1", route, json=links)] if r.status_code != 503])
+    (reply,) = eventually(
+        lambda: [r for r in [net.call("site-1", route, json=links)] if r.status_code != 503]
+    )
     assert [person.identifiers for person in site.preview(["p0-0", "p1199-0", "x-1"])] == [2, 1, 40]
     assert (reply.status_code, reply.json()["detail"].partition(":")[0]) == refusal
+
+
+def test_nor_does_one_whose_last_rows_join_all_its_people(federation: Make) -> None:
+    net = federation(1).start()
+    links = {"links": PERSONS + [[person[0], "M0000042"] for person in PERSONS]}
+    (reply,) = eventually(
+        lambda: [r for r in [net.call("site-1", "/v1/links", json=links)] if r.status_code != 503]
+    )
+    assert reply.status_code == 422
+    assert tamsin.Client.from_cluster(net.folder).preview(["p0-0"])[0].identifiers == 1
+
+
+@pytest.mark.parametrize("killed", [None, "site-1", "hub-1"])
+def test_a_long_request_stands_whole_once_its_first_row_does(federation: Make, killed: str | None) -> None:
+    net = federation(2).start()
+    persons = [[f"site-1|{person}-{n}" for n in range(20)] for person in range(800)]
+    first, second = ([f"site-1|{group}-{n}" for n in range(40)] for group in "xy")
+
+    def identifiers(row: list[str]) -> int:
+        return net.persist("site-2", "/v1/erasures/preview", json={"patient_ids": row[:1]})["patients"][0][
+            "identifiers"
+        ]
+
+    net.persist("site-1", "/v1/links", json={"links": [first]})
+    with ThreadPoolExecutor() as pool:
+        sending = pool.submit(
+            net.call, "site-1", "/v1/links", json={"links": [*persons, [first[1], second[1]]]}
+        )
+        eventually(lambda: identifiers(persons[0]) > 1)
+        if killed:
+            net.kill(killed)
+            net.start(killed)
+        assert [identifiers(row) for row in (persons[-1], persons[400], first)] == [20, 20, 41]
+        assert net.call("site-2", "/v1/links", json={"links": [second]}).status_code == 422
+        assert killed or sending.result().ok
 
 
 def test_a_long_request_is_not_refused_for_a_row_that_stays_withdrawn(federation: Make) -> None:
