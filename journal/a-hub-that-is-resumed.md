@@ -42,6 +42,8 @@ The cost is that a lone hub which was frozen for longer than a lease, while one 
 
 ## What is left
 
+The third and the fifth of these are fixed: [what a quorum has saved stands](what-a-quorum-has-saved-stands.md).
+
 - Both waits for a lease break promises, 73 and 20, although they keep promise 16. [A script](../tests/known_bugs/ledger/last_hospital_gets_no_lease_from_a_paused_hub.py) shows them.
 - With two hospitals, a hub whose clocks all went back has the same bytes as one whose second hospital has simply died, and promise 20 has that one serve. The pause is also known only to the process that noticed it, so a restart or a later leader forgets it.
   [A script](../tests/known_bugs/ledger/resumed_hub_of_two_hospitals_forgets_its_pause.py) shows the restart. A mark in the ledger could close that part, and we have not built it.

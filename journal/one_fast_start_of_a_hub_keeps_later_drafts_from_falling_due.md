@@ -1,5 +1,7 @@
 # One fast start of a hub kept later drafts from falling due
 
+This is fixed: [the keepers save the date of a draft](no-clock-undoes-a-withdrawal.md#a-drafts-deadline).
+
 **Who found it.** An independent test of the core under faults.
 
 **How it showed.** A hub ran once with its clock a year ahead. Every later draft was due a year late.
@@ -14,7 +16,7 @@
 
 **That fix postponed drafts at a recovery,** even those from before the fast run, since it dated them by the entry that brought them back. An entry that was written after a position's epoch had ended now dates nothing.
 
-**What is left.** The keepers' copies have only the position, so after a recovery such a draft counts from its erasure, and falls due early. Keeping its time needs a new kind of copy. [A script](../tests/known_bugs/drafts/recovery_after_a_fast_clock_makes_a_draft_due_early.py) shows that. A draft from the fast run itself has no true time anywhere.
+**What is left.** The keepers' copies have only the position, so after a recovery such a draft counts from its erasure, and falls due early. Keeping its time needs a new kind of copy. A script showed that. A draft from the fast run itself has no true time anywhere.
 It counts from the first entry after the correction, and from its position once the time has caught up.
 
 **The test.** `tests/test_draft_deadlines.py`, whose tests were seen to fail without the second fix and the third.

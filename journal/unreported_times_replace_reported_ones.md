@@ -1,6 +1,6 @@
 # Times that nobody was told can replace reported ones
 
-This bug is open, and `open_bugs` in `crates/protocol` has two expected failures for it.
+This is fixed: [what a quorum has saved stands](what-a-quorum-has-saved-stands.md).
 
 **Found by.** A reading of [the order of eras](which-times-stand.md), while we traced a seed of [resumed hubs](a-hub-that-is-resumed.md).
 

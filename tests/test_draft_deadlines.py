@@ -36,11 +36,13 @@ def test_a_new_draft_of_an_old_erasure_is_due_in_72_hours_after_one_fast_start(
         restart_ahead(net, days)
         (draft,) = net.persist("site-1", "/v1/drafts")["drafts"]
         assert before <= datetime.fromisoformat(draft["due_at"]) - timedelta(days=5 + 3) <= after
-        account = net.persist("site-1", "/v1/erasures/export?from=2020-01-01T00:00:00Z&to=2100-01-01T00:00:00Z")
+        account = net.persist(
+            "site-1", "/v1/erasures/export?from=2020-01-01T00:00:00Z&to=2100-01-01T00:00:00Z"
+        )
         assert (account["with_drafts"], account["overdue"]) == (1, overdue)
 
 
-def test_a_recovery_after_a_fast_clock_postpones_no_draft(federation: Callable[..., Federation]) -> None:
+def test_a_recovery_after_a_fast_clock_moves_no_deadline(federation: Callable[..., Federation]) -> None:
     def link(*ids: str) -> None:
         net.persist("site-1", "/v1/links", json={"links": [ids]}, headers={"Authorization": f"Bearer {feed}"})
 
@@ -58,14 +60,15 @@ def test_a_recovery_after_a_fast_clock_postpones_no_draft(federation: Callable[.
     link("a", "b")
     restart_ahead(net, 0)
     link("anna", "late-alias")
-    early, late = deadlines()
-    net.kill("hub-1")
-    shutil.rmtree(net.folder / "hub-1/data")
-    restart_ahead(net, 2)
-    eventually(lambda: "tamsin recover" in net.call("site-1", "/v1/status").text)
-    tamsin("recover", net.folder)
-    net.settle()
-    recovered = deadlines()
-    assert recovered[0] == early and recovered[1] <= late
+    before = deadlines()
+    # The second recovery has the copies that the first has made.
+    for days in (1, 2):
+        net.kill("hub-1")
+        shutil.rmtree(net.folder / "hub-1/data")
+        restart_ahead(net, days)
+        eventually(lambda: "tamsin recover" in net.call("site-1", "/v1/status").text)
+        tamsin("recover", net.folder)
+        net.settle()
+        assert deadlines() == before
     restart_ahead(net, 31)
-    assert deadlines() == recovered
+    assert deadlines() == before

@@ -120,8 +120,8 @@ def test_nor_does_one_whose_last_rows_join_all_its_people(federation: Make) -> N
 @pytest.mark.parametrize("killed", [None, "site-1", "hub-1"])
 def test_a_long_request_stands_whole_once_its_first_row_does(federation: Make, killed: str | None) -> None:
     net = federation(2).start()
-    persons = [[f"site-1|{person}-{n}" for n in range(20)] for person in range(800)]
-    first, second = ([f"site-1|{group}-{n}" for n in range(40)] for group in "xy")
+    persons = [[f"p{person}-{n}" for n in range(20)] for person in range(800)]
+    first, second = ([f"{group}-{n}" for n in range(40)] for group in "xy")
 
     def identifiers(row: list[str]) -> int:
         return net.persist("site-2", "/v1/erasures/preview", json={"patient_ids": row[:1]})["patients"][0][

@@ -64,6 +64,12 @@ pub enum CompletionDetail {
     Addendum(LateHolding, Option<CompletionTimes>, Era),
     /// `site` had attested its purge of `identifier` while that erasure was open.
     Purged { identifier: Pseudonym, site: SiteId },
+    /// `identifier` is one of those that have the mark `person`, which the account of each of their
+    /// complete erasures has too. This is of the third vocabulary.
+    Member {
+        person: crate::PersonMark,
+        identifier: Pseudonym,
+    },
 }
 
 impl CompletionDetail {
@@ -72,7 +78,7 @@ impl CompletionDetail {
         match *self {
             Self::Addendum(holding, ..) => Some(holding.erasure),
             Self::Purged { identifier, .. } => Some(identifier),
-            Self::Unsure { .. } => None,
+            Self::Unsure { .. } | Self::Member { .. } => None,
         }
     }
 
@@ -82,6 +88,7 @@ impl CompletionDetail {
             Self::Unsure { site, .. }
             | Self::Purged { site, .. }
             | Self::Addendum(LateHolding { site, .. }, ..) => Some(site),
+            Self::Member { .. } => None,
         }
     }
 }

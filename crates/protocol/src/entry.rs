@@ -373,6 +373,9 @@ pub enum Event {
     LongRequest(Box<crate::LongRequest>),
     /// The links in this entry complete these rows of long requests. This is of the third vocabulary.
     RowsWritten(Vec<crate::Position>),
+    /// The keepers have been heard after a time in which the hub may have been resumed with its memory, so
+    /// a new [`Era`](crate::Era) begins. This is of the third vocabulary.
+    BeginEra,
 }
 
 /// The terms on which a federation starts.

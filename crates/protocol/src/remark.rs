@@ -6,6 +6,10 @@
 //! writes meanwhile, yet a clock that was set back gives them the later positions. So an erasure
 //! trusts the position of a word that was said in doubt only where the order was seen and noted.
 //! Anywhere else the link becomes a draft.
+//!
+//! A hub that is resumed with its memory is in no doubt. So restorations and retractions are also noted
+//! whenever any hospital is away. A restoration says which retractions it has seen, and a retraction which
+//! restorations. Two that have not seen each other leave a draft wherever a clock would have to decide.
 
 use serde::{Deserialize, Serialize};
 
@@ -31,7 +35,7 @@ pub enum Remark {
     /// The list's word at `position` was said in doubt. A request follows it only if the ledger took
     /// that request from a client, and had this remark before its next cold start.
     MadeInDoubt { list: [u8; 4], position: Position },
-    /// The list was cancelled in doubt; or, if there is none, the pair was withdrawn.
+    /// The list was cancelled in doubt, or while a hospital was away; or, if there is none, the pair was withdrawn.
     RetractedInDoubt {
         list: Option<[u8; 4]>,
         position: Position,
@@ -51,7 +55,7 @@ pub enum Remark {
         position: Position,
         request: Position,
     },
-    /// The list's word at `position` is a restoration that was said in doubt, or came after one. A
+    /// The list's word at `position` is a restoration that was said at such a time, or came after one. A
     /// retraction that had not seen it may be the older of the two, and so leaves it as a draft.
     Unopposed { list: [u8; 4], position: Position },
     /// That word is no longer unopposed: a retraction is known to be later.
@@ -86,6 +90,9 @@ pub enum Remark {
     Drafted { position: Position, draft: Position },
     /// No word up to `until`, on any pair, says whether its sender was [limited](Self::Limited).
     Unsourced { until: Position },
+    /// The word at `position` was said at `time_ms`, since 1970, and a fast clock had left the positions
+    /// ahead of that. This is of the third vocabulary.
+    Dated { position: Position, time_ms: u64 },
 }
 
 impl Remark {

@@ -163,6 +163,8 @@ pub(crate) struct Links {
     /// The remarks on the order of those words, each with when it was written. They say how the
     /// ledger must read the positions, and what stands by them is still judged by the true order.
     remarks: BTreeMap<Ends, Vec<(u64, Remark)>>,
+    /// The positions of the words whose order a ledger has noted, as it does while any hospital is away.
+    ordered: BTreeSet<(Ends, Position)>,
     /// The history that first wrote each of those remarks.
     first_noted: BTreeMap<(Ends, Remark), u32>,
     /// For each retraction, the words on its pair that its own ledger had written.
@@ -276,6 +278,11 @@ impl Links {
     pub fn note(&mut self, remarks: &[PairRemark], now: Moment) -> Verdict {
         let since = now.order;
         for &PairRemark { ends, remark } in remarks {
+            if let Remark::Unopposed { position, .. } | Remark::RetractedInDoubt { position, .. } =
+                remark
+            {
+                self.ordered.insert((ends, position));
+            }
             let favoured = match remark {
                 Remark::Outlasts {
                     list,
@@ -313,6 +320,11 @@ impl Links {
             }
         }
         Ok(())
+    }
+
+    /// Whether it may meet a word that it has not seen as a draft, rather than by the clocks.
+    fn is_ordered(&self, ends: Ends, word: &Word) -> bool {
+        word.at.in_doubt || self.ordered.contains(&(ends, word.at.position))
     }
 
     fn is_fresh(&self, ends: Ends, word: &Word) -> bool {
@@ -551,7 +563,8 @@ impl Links {
                 self.words[&(ends, call)].is_against(word)
                     && opposed.is_some_and(|all| all.contains(word))
             };
-            let may_be_draft = || word.at.in_doubt && !self.told[&ends].iter().any(was_opposed);
+            let may_be_draft =
+                || self.is_ordered(ends, word) && !self.told[&ends].iter().any(was_opposed);
             match is_kept {
                 _ if is_kept == word.stands(&told, TRUE) => {}
                 true if kept.is_some_and(|kept| !kept.is_sure) && may_be_draft() => {}
@@ -607,7 +620,10 @@ impl Links {
         };
         self.all_words(link.ends).any(|(call, other)| {
             let is_told = self.told[&link.ends].contains(&call);
-            other.is_against(word) && is_told && other.at.in_doubt && has_missed(call)
+            other.is_against(word)
+                && is_told
+                && self.is_ordered(link.ends, other)
+                && has_missed(call)
         })
     }
 

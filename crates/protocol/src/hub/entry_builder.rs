@@ -74,6 +74,8 @@ pub(super) struct EntryBuilder<'a> {
     pub(super) listed: usize,
     pub(super) links: Graph<'a>,
     pub(super) long: LongWork,
+    /// See [`Keeping::may_be_resumed`](super::recovery::Keeping::may_be_resumed).
+    pub(super) may_be_resumed: bool,
     pub(super) effort: Effort,
     /// The positions that it has given to drafts as their ids.
     pub(super) draft_ids: BTreeSet<Position>,
@@ -111,6 +113,7 @@ impl<'a> EntryBuilder<'a> {
             listed: 0,
             links: state.links().graph(),
             long: LongWork::default(),
+            may_be_resumed: true,
             effort: Effort::default(),
             draft_ids: BTreeSet::new(),
             unnoted: BTreeSet::new(),

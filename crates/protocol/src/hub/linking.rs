@@ -1,6 +1,6 @@
 //! Making, withdrawing and restoring links. None of this erases anybody.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use itertools::Itertools;
 
@@ -24,6 +24,11 @@ pub(super) struct Attempt<'a> {
     /// The ledger's last cold start.
     started_at: LogIndex,
     is_in_doubt: bool,
+    may_be_resumed: bool,
+    /// See [`State::first_release_until`](crate::State::first_release_until).
+    first_release_until: Position,
+    /// The lists that it has restored, each with its pair.
+    restored: HashSet<([Pseudonym; 2], [u8; 4])>,
 }
 
 /// One list of a call that makes links.
@@ -48,7 +53,19 @@ impl Attempt<'_> {
     /// Adds a word that a client has called for, with the remarks that go with it.
     fn say_anew(&mut self, link: PatientLink) {
         let pair = self.graph.pair(link.ends);
-        let remarks = pair.remarks_for(&link, self.is_in_doubt, self.started_at);
+        let mut remarks = pair.remarks_for(
+            &link,
+            self.is_in_doubt,
+            self.may_be_resumed,
+            self.started_at,
+        );
+        if !link.holds() {
+            // A recovery takes these for unopposed, unless the retraction names them.
+            let seen = pair.restorations_until(self.first_release_until);
+            let ends_list = |list| link.state == LinkState::Withdrawn || list == link.list.hash;
+            let ended = seen.filter(|&(list, _)| ends_list(list));
+            remarks.extend(ended.map(|(list, position)| Remark::TakenBack { list, position }));
+        }
         if remarks.is_empty() {
             self.say_after(&pair, link);
         } else {
@@ -328,7 +345,9 @@ impl<'a> EntryBuilder<'a> {
                 // Written even if the link holds, since the ledger may have lost a withdrawal.
                 _ if restores => {
                     let state = LinkState::Restored;
-                    attempt.say_for(sender, PatientLink { state, ..link });
+                    if attempt.restored.insert((link.ends, link.list.hash)) {
+                        attempt.say_for(sender, PatientLink { state, ..link });
+                    }
                 }
                 None => attempt.say_for(sender, link),
                 Some(_) if pair.is_list_limited(&link) => attempt.say_anew(link),
@@ -477,6 +496,7 @@ impl<'a> EntryBuilder<'a> {
             let pair = attempt.graph.pair(link.ends);
             with_fresh_words.extend(pair.fresh(started_at).map(|word| word.ends));
             attempt.note_all(link.ends, pair.remarks_for_returned_word(link, started_at));
+            attempt.note_all(link.ends, self.state.remarks_for_first_release(&pair, link));
             if let Some(retraction) = self.state.wrongly_overruled(&pair, link) {
                 // It is said again past the restoration, so that every later recovery keeps that order.
                 self.position = self.position.join(link.position);
@@ -514,6 +534,9 @@ impl<'a> EntryBuilder<'a> {
             remarks: Vec::new(),
             started_at: self.state.started_at(),
             is_in_doubt: self.state.is_in_doubt(),
+            may_be_resumed: self.may_be_resumed,
+            first_release_until: self.state.first_release_until(),
+            restored: HashSet::new(),
         }
     }
 

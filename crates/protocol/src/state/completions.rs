@@ -12,11 +12,12 @@ use itertools::Itertools;
 
 use super::late_holdings::Moment;
 use super::previews::Remainders;
+use super::recorded_persons::member_details;
 use super::reports::Reporter;
 use super::{ErasureKey, Located, State};
 use crate::{
     Account, Completion, CompletionDetail, CompletionTimes, Finding, LogIndex, PatientLink,
-    Pseudonym, SiteId, Steps, Subject,
+    Pseudonym, SiteId, Subject,
 };
 
 /// Taking back what the ledger has lost.
@@ -40,6 +41,9 @@ impl State {
             CompletionDetail::Purged { identifier, site } => {
                 earlier.purges.insert((identifier, site), ());
             }
+            CompletionDetail::Member { person, identifier } => {
+                earlier.members.insert((person, identifier), ());
+            }
             CompletionDetail::Addendum(holding, times, era) => {
                 self.restore_addendum(now, holding, times, era);
             }
@@ -57,6 +61,9 @@ impl State {
         match detail {
             CompletionDetail::Unsure { completed_ms, site } => {
                 earlier.unsure.get((completed_ms, site)).is_none()
+            }
+            CompletionDetail::Member { person, identifier } => {
+                earlier.members.get((person, identifier)).is_none()
             }
             CompletionDetail::Purged { identifier, site } => !self.had_purged(identifier, site),
             CompletionDetail::Addendum(holding, times, era) => {
@@ -113,7 +120,11 @@ impl State {
                 .unsure_at(completed_ms, LogIndex::MAX);
             sites.map(move |site| CompletionDetail::Unsure { completed_ms, site })
         });
-        let details = self.addendum_details(pseudonym).chain(unsure);
+        let members = member_details(self.recorded_person(pseudonym).unwrap_or_default());
+        let details = self
+            .addendum_details(pseudonym)
+            .chain(unsure)
+            .chain(members);
         let completions = self.earlier_completions.of(pseudonym);
         let completions = completions.map(move |(holder, times)| Completion {
             pseudonym,
@@ -152,7 +163,7 @@ impl State {
         });
         let members = persons.flat_map(|erased| self.erasures.locate_members(erased));
         let (mut subjects, mut unsure) = (Vec::new(), BTreeSet::new());
-        let mut reporter = Reporter::new(self);
+        let (mut reporter, mut listed) = (Reporter::new(self), BTreeSet::new());
         for erased in members.unique_by(|member| member.pseudonym) {
             let (pseudonym, status) = (erased.pseudonym, reporter.unmarked_status(erased));
             // The details come first, so that whoever has a completion has them too.
@@ -171,6 +182,10 @@ impl State {
                     subjects.push(Subject::Detail(detail));
                 }
             }
+            let (steps, identifiers) = self.steps_of_complete(erased);
+            if listed.insert(steps.person) {
+                subjects.extend(member_details(identifiers).map(Subject::Detail));
+            }
             let holders = self.holders_of(erased);
             let in_time = holders.filter(|&site| !self.addenda.has_own(pseudonym, site));
             let mut holders: Vec<_> = in_time.map(Some).collect();
@@ -187,7 +202,7 @@ impl State {
                 request: self.erasures.request_at(erased),
                 origin: self.erasures.origin(erased),
                 ending: Some((times, outcome)),
-                steps: Steps::default(),
+                steps,
                 serve_while_retraining_ms: self.serve_while_retraining_ms(erased),
             }));
             subjects.extend(holders.into_iter().map(|holder| {

@@ -232,25 +232,18 @@ impl State {
     /// Dates each of `links` by its word. A draft's id would not do, since a draft may get a new one.
     pub fn dated(&self, mut links: Vec<WaitingLink>, wall_ms: u64) -> Vec<WaitingLink> {
         for each in &mut links {
-            let word = self.links.pair(each.link.ends).list_of(&each.link);
-            let made = word.unwrap_or(each.link).position;
-            let written_ms = self.position_times.time_ms(made, wall_ms);
-            match (written_ms, self.end_of_epoch_ms(made.epoch)) {
-                // That entry has only brought the word back from a lost ledger.
-                (Some(written_ms), Some(ended_ms)) if written_ms >= ended_ms => {
-                    each.date(made, ended_ms)
+            let pair = self.links.pair(each.link.ends);
+            let made = pair.list_of(&each.link).unwrap_or(each.link).position;
+            match self.said_ms(&pair, made, wall_ms) {
+                Some(said_ms) => each.since_ms = each.since_ms.max(said_ms),
+                None => {
+                    let was_ahead = self.position_times.time_ms(made, wall_ms).is_some();
+                    let ended_ms = self.end_of_epoch_ms(made.epoch).filter(|_| was_ahead);
+                    each.date(made, ended_ms.unwrap_or(wall_ms));
                 }
-                (Some(written_ms), _) => each.since_ms = each.since_ms.max(written_ms),
-                (None, _) => each.date(made, wall_ms),
             }
         }
         links
-    }
-
-    /// When a halt ended `epoch`, if one has.
-    fn end_of_epoch_ms(&self, epoch: u32) -> Option<u64> {
-        let (halted_at, _) = self.epochs.iter().find(|&(_, later)| later > epoch)?;
-        self.time_ms(halted_at)
     }
 
     /// The links that cancelling a draft takes back: those that wait, and the others that the same

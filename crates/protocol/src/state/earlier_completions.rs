@@ -4,7 +4,9 @@ use imbl::Vector;
 use serde::{Deserialize, Serialize};
 use tamsin_tables::{Map, tables};
 
-use crate::{CompletionTimes, Era, Finding, LogIndex, Millis, Pseudonym, SiteId, Steps};
+use crate::{
+    CompletionTimes, Era, Finding, LogIndex, Millis, PersonMark, Pseudonym, SiteId, Steps,
+};
 
 /// What the ledger keeps of an [`Account`](crate::Account) besides its request.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -28,11 +30,15 @@ pub(super) struct EarlierCompletions {
     pub(super) unsure: Map<(u64, SiteId), LogIndex>,
     /// See [`CompletionDetail::Purged`](crate::CompletionDetail::Purged).
     pub(super) purges: Map<(Pseudonym, SiteId), ()>,
+    /// See [`CompletionDetail::Member`](crate::CompletionDetail::Member).
+    pub(super) members: Map<(PersonMark, Pseudonym), ()>,
+    /// The erasures that an earlier release listed apart from the rest of their call.
+    pub(super) listed_apart: Vector<Pseudonym>,
     /// The open erasures whose purges this halt has taken back. Their holders are checked at its end.
     pub(super) unchecked_purges: Vector<Pseudonym>,
 }
 
-tables!(EarlierCompletions: times, accounts, unsure, purges);
+tables!(EarlierCompletions: times, accounts, unsure, purges, members);
 
 impl EarlierCompletions {
     /// The unsure sites of a lost completion, as far as the entries `through` a log index show them.

@@ -4,6 +4,10 @@
 //! has all that the keepers had saved. So whatever an era lacks of an earlier one was never reported,
 //! and must not replace what the later era may have reported. That holds whether an account is the
 //! ledger's own or comes back from a site, and in whatever order the sites return.
+//!
+//! Two histories can also share an era, or number theirs wrongly, if the ledger lost the entries that began
+//! them. But only one of two histories can be saved by a quorum, so what this ledger knows to be saved stands
+//! against any account of its epoch that contradicts it.
 
 use itertools::Itertools;
 
@@ -12,16 +16,17 @@ use super::late_holdings::Moment;
 use super::reports::Reporter;
 use super::{KEEPERS_MAX, Located, State};
 use crate::era::LastEra;
-use crate::{Account, Era, LogIndex, Pseudonym, SiteId, Steps, Subject};
+use crate::{Account, Era, LogIndex, Pseudonym, SiteId, Steps, Subject, Vocabulary};
 
 impl State {
-    /// Counts the entry being applied towards an era, and begins a new one after a survey or a halt.
-    pub(super) fn extend_era(&mut self, now: Moment) {
+    /// Counts the entry being applied towards an era, and begins a new one after a survey or a halt, or
+    /// if the entry `asks` for one.
+    pub(super) fn extend_era(&mut self, now: Moment, asks: bool) {
         if self.is_halted() || self.is_surveying() {
             return;
         }
         let LastEra { mut era, through } = self.last_era;
-        if through + 1 < now.log_index || through < self.started_at {
+        if asks || through + 1 < now.log_index || through < self.started_at {
             if self.may_lack_reports() {
                 return;
             }
@@ -93,6 +98,41 @@ impl State {
         self.may_replace(is_complete)
             && account.rank() > rank
             && !(returned.is_none() && self.has_completed_as(account))
+            && !self.has_saved_otherwise(erased, account)
+    }
+
+    /// Whether a quorum has saved this ledger's own request, or one of its steps, and `account` has another.
+    /// Nobody can then have been told of that account.
+    fn has_saved_otherwise(&self, erased: Located, account: &Account) -> bool {
+        let erasure = self.erasures.at(erased);
+        let saved = 1..=self.noted_as_saved().map_or(0, |(size, _)| size);
+        let is_own = self
+            .earlier_completions
+            .accounts
+            .get(erased.pseudonym)
+            .is_none();
+        if self.vocabulary < Vocabulary::THIRD
+            || !is_own
+            || erasure.restored
+            || !saved.contains(&erasure.accepted)
+            || account.era.epoch > self.epoch_at(erasure.accepted)
+        {
+            return false;
+        } else if !self.erasures.request_at(erased).is_same_as(account.request) {
+            return true;
+        }
+        let (fenced_ms, purged_ms) = match account.ending {
+            Some((times, _)) => (Some(times.fenced_ms), Some(times.purged_ms)),
+            None => (account.steps.fenced_ms, account.steps.purged_ms),
+        };
+        // A later time may be of this very history, if the person has grown and was fenced anew.
+        let is_earlier = |theirs: Option<u64>, own: LogIndex| {
+            saved.contains(&own) && theirs.is_some() && theirs < self.time_ms(own)
+        };
+        // Each of two hospitals is a quorum, so both histories may have been reported.
+        self.has_three_hospitals()
+            && (is_earlier(fenced_ms, erasure.first_fenced)
+                || is_earlier(purged_ms, erasure.purged))
     }
 
     /// Outside a halt, clients are being told what the ledger says, even if no era has begun. So whatever

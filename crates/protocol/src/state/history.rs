@@ -51,6 +51,7 @@ impl State {
             if subjects.len() >= PAGE_LINKS {
                 return (subjects, reach);
             }
+            subjects.extend(self.dates_of(ends));
             subjects.extend(self.links.subjects(ends));
             reach.links += 1;
         }

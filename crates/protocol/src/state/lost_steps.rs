@@ -35,11 +35,15 @@ impl State {
         steps
     }
 
-    /// What the keepers save of an erasure's steps. It is nothing once the erasure is complete.
+    /// What the keepers save of an erasure's steps. Only its person is left once it is complete.
     pub(super) fn kept_steps(&self, erased: Located, reporter: &mut Reporter) -> Steps {
         let returned = self.returned_steps(erased.pseudonym);
         if self.completed_ms(erased).is_some() {
-            return Steps::default();
+            let person = returned.person;
+            return Steps {
+                person,
+                ..Steps::default()
+            };
         } else if !self.erasures.at(erased).has_taken_a_step() {
             return returned;
         }

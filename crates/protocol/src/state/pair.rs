@@ -193,15 +193,18 @@ impl Pair {
         self.remarks.iter().map(|&(remark, _)| remark)
     }
 
-    /// What must be noted when a client's call adds `word` to the pair.
+    /// What must be noted when a client's call adds `word` to the pair. A hub that `may_be_resumed` is in
+    /// no doubt, and may yet have lost a restoration or a retraction.
     pub(crate) fn remarks_for(
         &self,
         word: &PatientLink,
         is_in_doubt: bool,
+        may_be_resumed: bool,
         started_at: LogIndex,
     ) -> Vec<Remark> {
         let (list, position) = (word.list.hash, word.position);
         let mut remarks = Vec::new();
+        let is_ordered = is_in_doubt || may_be_resumed;
         if word.holds() {
             if is_in_doubt && !self.has_too_many_in_doubt(list) {
                 remarks.push(Remark::MadeInDoubt { list, position });
@@ -212,10 +215,10 @@ impl Pair {
             });
             if is_in_doubt && !is_repeat {
                 remarks.push(Remark::Fresh { list, position });
-                let mut words = self.words.iter().chain([word]);
-                if words.any(|word| word.state == Restored) {
-                    remarks.push(Remark::Unopposed { list, position });
-                }
+            }
+            let mut words = self.words.iter().chain([word]);
+            if is_ordered && !is_repeat && words.any(|it| it.state == Restored) {
+                remarks.push(Remark::Unopposed { list, position });
             }
             // A plain list overrules nothing itself, but stands through another's restoration.
             let retractions = self.retractions_in_doubt(list);
@@ -233,7 +236,7 @@ impl Pair {
                 _ => None,
             }));
             let list = retracted;
-            if is_in_doubt && !self.has_too_many_retractions() {
+            if is_ordered && !self.has_too_many_retractions() {
                 remarks.push(Remark::RetractedInDoubt { list, position });
             }
             if is_in_doubt {
@@ -245,6 +248,17 @@ impl Pair {
             remarks.push(Remark::Cancelled { list, draft });
         }
         remarks
+    }
+
+    /// The list and the position of each restoration that stands, and is not ahead of `last`.
+    pub(crate) fn restorations_until(
+        &self,
+        last: Position,
+    ) -> impl Iterator<Item = ([u8; 4], Position)> {
+        let early = (self.words.iter())
+            .filter(move |it| it.state == Restored && it.position.precedes(last));
+        let standing = early.filter(|word| self.stands(word, &self.retractions()));
+        standing.map(|word| (word.list.hash, word.position))
     }
 
     /// What must be noted when `returned` comes back from lost entries. Those are older than all that

@@ -5,10 +5,13 @@
 
 use super::{Pair, State};
 use crate::LinkState::{Cancelled, Restored};
-use crate::PatientLink;
+use crate::{PatientLink, Position, Remark};
 
 impl State {
     pub(super) fn note_retraction(&mut self, link: PatientLink) {
+        if !self.has_surveyed {
+            self.first_release_until = self.first_release_until.join(link.position);
+        }
         // Sites give words back in a halt, or later from an epoch that a halt has ended.
         let is_fresh = !self.is_halted() && link.position.epoch >= self.epoch();
         if !link.holds() && is_fresh && self.is_in_doubt() {
@@ -22,6 +25,25 @@ impl State {
         if !self.is_in_doubt() {
             self.fresh_retractions = Default::default();
         }
+    }
+
+    /// No link that release 9c4fe45 wrote in this ledger is ahead of this.
+    pub(crate) fn first_release_until(&self) -> Position {
+        self.first_release_until
+    }
+
+    /// What must be noted when `returned` comes back from lost entries. Release 9c4fe45 noted no order, so a
+    /// retraction that its ledger lacked may be older than its restorations. Those then become drafts.
+    pub(crate) fn remarks_for_first_release(
+        &self,
+        pair: &Pair,
+        returned: PatientLink,
+    ) -> Vec<Remark> {
+        if returned.holds() || pair.words().contains(&returned) {
+            return Vec::new();
+        }
+        let own = pair.restorations_until(self.first_release_until);
+        Vec::from_iter(own.map(|(list, position)| Remark::Unopposed { list, position }))
     }
 
     /// The retraction that a restoration which has `returned` from lost entries would overrule in

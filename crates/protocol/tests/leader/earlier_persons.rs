@@ -71,3 +71,46 @@ fn a_recovery_adds_nothing_to_an_erasure_that_completed_ahead_of_the_rest_of_its
         );
     }
 }
+
+#[test]
+fn a_recovery_adds_no_identifier_to_erasures_that_an_earlier_release_completed_together() {
+    let lost = with_approvals_in_turn(Script::new());
+    let before = lost.status(UNHELD).unwrap();
+    assert_eq!((before.stage, before.identifiers), (Stage::Complete, 2));
+
+    let mut script = Script::started(2, &[], false);
+    for site in BOTH {
+        script.show(lost.memory(site));
+    }
+    for site in BOTH {
+        script.call(site, Call::RestoreRequests(lost.receipts(site)));
+    }
+    script.restore(HOLDER, PATIENT);
+    for site in BOTH {
+        vouch(&mut script, site, &[]);
+    }
+    script.pass(LEASE_MS + 500, &[]);
+    let after = script.status(UNHELD).unwrap().as_reported().into_owned();
+    assert_eq!((after.stage, after.addenda.len()), (Stage::Complete, 0));
+    assert_eq!(after.identifiers, 2, "the count has changed");
+}
+
+#[test]
+fn nor_does_a_second_recovery_from_the_copies_that_the_first_has_made() {
+    let mut lost = with_approvals_in_turn(Script::new());
+    for _ in 0..2 {
+        let mut script = Script::started(2, &[], false);
+        BOTH.into_iter()
+            .for_each(|site| script.show(lost.memory(site)));
+        script.call(HOLDER, Call::RestoreCopies(lost.copies(HOLDER)));
+        script.restore(HOLDER, PATIENT);
+        BOTH.into_iter()
+            .for_each(|site| vouch(&mut script, site, &[]));
+        script.pass(LEASE_MS + 500, &[]);
+        BOTH.into_iter()
+            .for_each(|site| script.hello(site, 0, None));
+        let counts = [PATIENT, UNHELD, ALIAS].map(|id| script.status(id).unwrap().identifiers);
+        assert_eq!(counts, [1, 2, 3]);
+        lost = script;
+    }
+}

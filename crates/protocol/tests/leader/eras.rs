@@ -3,6 +3,8 @@
 use tamsin_protocol::*;
 
 use crate::completions::{BOTH, completed, finish, recovered};
+use crate::keepers::{hello_of, kill};
+use crate::resumption::running;
 use crate::script::*;
 
 /// All that must never change once the erasure is complete.
@@ -153,4 +155,114 @@ fn an_open_erasure_keeps_the_time_of_a_fence_that_the_ledger_has_lost() {
         verdict(&lost),
         "the fence was taken again"
     );
+}
+
+/// The holder's request is never answered, and the bystander's is. The holder then returns.
+fn require_reported_times_to_stand(mut unreported: Script, mut reported: Script) {
+    unreported.call(HOLDER, Call::erase([PATIENT]));
+    finish(&mut unreported, &[HOLDER]);
+    reported.wall_ahead_ms = 1_000_000;
+    reported.erase();
+    let shown = verdict(&reported);
+    reported.show(unreported.memory(HOLDER));
+    reported.call(HOLDER, Call::RestoreRequests(unreported.receipts(HOLDER)));
+    assert_eq!(verdict(&reported), shown, "the times have changed");
+}
+
+#[test]
+fn times_that_nobody_was_told_give_way_after_a_hub_was_resumed() {
+    require_reported_times_to_stand(Script::new(), Script::new());
+}
+
+#[test]
+fn times_that_nobody_was_told_give_way_after_two_cold_starts_were_lost() {
+    let entries = Script::new().entries;
+    let unreported = restarted(&restarted(&entries, 100_000).entries, 200_000);
+    require_reported_times_to_stand(unreported, restarted(&entries, 900_000));
+}
+
+/// Three hospitals, of which the holder has the patient.
+fn three() -> Script {
+    let mut script = running(3);
+    script.enrol(HOLDER, PATIENT);
+    script
+}
+
+/// Only the holder is there, so it does all its part and nobody is told.
+fn unreported_of_three(mut script: Script) -> Script {
+    script.stalled.extend([2, 3]);
+    kill(&mut script, 2..=3);
+    script.call(HOLDER, Call::erase([PATIENT]));
+    let erased_at = script.hub.state().erasures().last_erasure(SiteId(HOLDER));
+    script.offer(HOLDER, erased_at, "without the patient");
+    script.attest(HOLDER);
+    script.pass(3 * LEASE_MS, &[HOLDER]);
+    assert_eq!(script.stage(), Stage::Complete);
+    script
+}
+
+/// The hub is resumed with its clock at `wall_ms`, and the other two hospitals connect to it.
+fn resumed_without_the_holder(mut script: Script, wall_ms: u64) -> Script {
+    kill(&mut script, 1..=3);
+    script.pass(50, &[]);
+    (script.wall_ahead_ms, script.sites_ahead_ms) = (wall_ms, 60_000);
+    (2..=3).for_each(|site| script.show(hello_of(&script, site)));
+    script
+}
+
+#[test]
+fn what_a_resumed_hub_has_reported_stands_in_an_empty_ledger_whatever_its_clock() {
+    for wall_ms in CLOCKS_MS {
+        let mut unreported = three();
+        unreported.wall_ahead_ms = 500_000;
+        let unreported = unreported_of_three(unreported);
+        let mut reported = resumed_without_the_holder(three(), wall_ms);
+        reported.erase();
+        let [stale, kept] = [unreported.receipts(HOLDER), reported.receipts(BYSTANDER)];
+        for [first, second] in [[&stale, &kept], [&kept, &stale]] {
+            let mut script = Script::started(3, &[], false);
+            (1..=3).for_each(|site| script.show(reported.memory(site)));
+            script.call(HOLDER, Call::RestoreRequests(first.clone()));
+            script.call(HOLDER, Call::RestoreRequests(second.clone()));
+            assert_eq!(verdict(&script), verdict(&reported));
+        }
+    }
+}
+
+#[test]
+fn a_later_leader_knows_which_request_and_which_fence_a_quorum_has_saved() {
+    for is_same_request in [false, true] {
+        let [mut unreported, mut reported] = [three(), three()];
+        if is_same_request {
+            unreported.erase();
+            reported.erase();
+        }
+        let unreported = unreported_of_three(unreported);
+        reported.wall_ahead_ms = 1_000_000;
+        kill(&mut reported, 1..=1);
+        reported.erase();
+        reported.pass(3 * LEASE_MS, &[2, 3]);
+        assert_eq!(reported.stage(), Stage::Fenced);
+        let mut script = reported.successor();
+        script.show(unreported.memory(HOLDER));
+        script.call(HOLDER, Call::RestoreRequests(unreported.receipts(HOLDER)));
+        assert_eq!(verdict(&script), verdict(&reported));
+    }
+}
+
+#[test]
+fn a_request_that_a_resumed_hub_took_without_the_keepers_gives_way_to_the_reported_one() {
+    let mut reported = three();
+    reported.erase();
+    reported.pass(3 * LEASE_MS, &[2, 3]);
+    let mut script = three();
+    kill(&mut script, 2..=3);
+    script.wall_ahead_ms = 1_000_000;
+    script.call(HOLDER, Call::erase([PATIENT]));
+    script.show(reported.memory(BYSTANDER));
+    script.call(
+        BYSTANDER,
+        Call::RestoreRequests(reported.receipts(BYSTANDER)),
+    );
+    assert_eq!(verdict(&script), verdict(&reported));
 }

@@ -504,3 +504,27 @@ fn a_request_that_returns_with_the_withdrawal_does_not_follow_the_later_restorat
     give_back_all(&mut script, &lost);
     assert!(alias_waits(&script));
 }
+
+/// A hub that was resumed with its memory is in no doubt, and its clock is behind the lost entries.
+#[test]
+fn a_restoration_and_a_withdrawal_that_have_not_seen_each_other_leave_a_draft_without_any_doubt() {
+    for [lost_call, later_call] in [
+        [restore(), withdraw(&PERSON)],
+        [withdraw(&PERSON), restore()],
+    ] {
+        let [mut lost, mut script] = [(); 2].map(|()| {
+            let mut script = Script::founded(3);
+            script.call(HOLDER, withdraw(&PERSON));
+            script
+        });
+        lost.wall_ahead_ms = AN_HOUR_AHEAD;
+        lost.call(HOLDER, lost_call);
+        script.hub.disconnect(HOLDER.into());
+        script.call(BYSTANDER, later_call);
+        assert!(!script.hub.state().is_in_doubt());
+        script.hello(HOLDER, 0, None);
+        script.call(HOLDER, Call::RestoreRequests(lost.receipts(HOLDER)));
+        script.erase();
+        assert!(alias_waits(&script));
+    }
+}

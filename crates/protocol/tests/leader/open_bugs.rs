@@ -3,16 +3,10 @@
 
 use tamsin_protocol::*;
 
-use crate::completions::{BOTH, finish};
-use crate::copies::vouch;
 use crate::doubts::started_without_a_site;
-use crate::earlier_persons::with_approvals_in_turn;
-use crate::eras::{restarted, verdict};
-use crate::keepers::{hello_of, is_granted_a_lease, kill};
-use crate::links::{ALIAS, UNHELD, add};
+use crate::links::{ALIAS, add};
 use crate::losses::{holder, resumed_site_misses_its_load};
 use crate::lost_links::{alias_waits, erased_after, linked_in_doubt};
-use crate::resumption::{deserted, running};
 use crate::script::*;
 use crate::tangles::{serial_id, tangled};
 use crate::unsourced_links::limited;
@@ -83,50 +77,6 @@ fn a_site_whose_clocks_stand_still_has_no_lease_once_an_erasure_is_fenced() {
 
 #[test]
 #[should_panic(expected = "BUG")]
-fn a_resumed_hub_does_not_replace_every_keeper_that_knows_better() {
-    let mut lost = running(12);
-    kill(&mut lost, 5..=12);
-    let reply = lost.call(1, Call::erase([PATIENT]));
-    assert!(matches!(reply, Some(Reply::Accepted(_))));
-
-    let (mut resumed, unaware) = (deserted(12), Vec::from_iter(5..=12));
-    resumed.sites_ahead_ms = 60_000;
-    resumed.hub.note_pause(resumed.now);
-    for &site in &unaware {
-        resumed.show(hello_of(&resumed, site));
-    }
-    let serves = is_granted_a_lease(&mut resumed, 12, &unaware);
-    assert!(!serves, "BUG: a ledger that lacks the erasure serves");
-}
-
-/// The holder's request is never answered, and the bystander's is. The holder then returns.
-fn require_reported_times_to_stand(mut unreported: Script, mut reported: Script) {
-    unreported.call(HOLDER, Call::erase([PATIENT]));
-    finish(&mut unreported, &[HOLDER]);
-    reported.wall_ahead_ms = 1_000_000;
-    reported.erase();
-    let shown = verdict(&reported);
-    reported.show(unreported.memory(HOLDER));
-    reported.call(HOLDER, Call::RestoreRequests(unreported.receipts(HOLDER)));
-    assert_eq!(verdict(&reported), shown, "BUG: the times have changed");
-}
-
-#[test]
-#[should_panic(expected = "BUG")]
-fn times_that_nobody_was_told_give_way_after_a_hub_was_resumed() {
-    require_reported_times_to_stand(Script::new(), Script::new());
-}
-
-#[test]
-#[should_panic(expected = "BUG")]
-fn times_that_nobody_was_told_give_way_after_two_cold_starts_were_lost() {
-    let entries = Script::new().entries;
-    let unreported = restarted(&restarted(&entries, 100_000).entries, 200_000);
-    require_reported_times_to_stand(unreported, restarted(&entries, 900_000));
-}
-
-#[test]
-#[should_panic(expected = "BUG")]
 fn a_link_that_was_confirmed_in_doubt_is_followed_if_it_returns_after_a_cold_start() {
     let lost = linked_in_doubt(&[&[PATIENT, ALIAS]]);
     let control = erased_after(&lost);
@@ -153,28 +103,4 @@ fn a_draft_that_is_too_large_to_judge_sets_no_stranger_aside() {
     };
     assert_eq!(set_aside(3), []);
     assert_eq!(set_aside(63), [], "BUG: a stranger has left the model");
-}
-
-#[test]
-#[should_panic(expected = "BUG")]
-fn a_recovery_adds_no_identifier_to_erasures_that_an_earlier_release_completed_together() {
-    let lost = with_approvals_in_turn(Script::new());
-    let before = lost.status(UNHELD).unwrap();
-    assert_eq!((before.stage, before.identifiers), (Stage::Complete, 2));
-
-    let mut script = Script::started(2, &[], false);
-    for site in BOTH {
-        script.show(lost.memory(site));
-    }
-    for site in BOTH {
-        script.call(site, Call::RestoreRequests(lost.receipts(site)));
-    }
-    script.restore(HOLDER, PATIENT);
-    for site in BOTH {
-        vouch(&mut script, site, &[]);
-    }
-    script.pass(LEASE_MS + 500, &[]);
-    let after = script.status(UNHELD).unwrap().as_reported().into_owned();
-    assert_eq!((after.stage, after.addenda.len()), (Stage::Complete, 0));
-    assert_eq!(after.identifiers, 2, "BUG: the count has changed");
 }

@@ -203,3 +203,58 @@ fn removing_the_holder_whose_enrolment_was_lost_does_not_hide_it_from_the_recove
     script.call(1, Call::erase([PATIENT]));
     assert_eq!(script.status(PATIENT).unwrap().waiting_for, [SiteId(3)]);
 }
+
+#[test]
+fn a_resumed_hub_does_not_replace_every_keeper_that_knows_better() {
+    let mut lost = running(12);
+    kill(&mut lost, 5..=12);
+    let reply = lost.call(1, Call::erase([PATIENT]));
+    assert!(matches!(reply, Some(Reply::Accepted(_))));
+
+    let (mut resumed, unaware) = (deserted(12), Vec::from_iter(5..=12));
+    resumed.sites_ahead_ms = 60_000;
+    resumed.hub.note_pause(resumed.now);
+    for &site in &unaware {
+        resumed.show(hello_of(&resumed, site));
+    }
+    let serves = is_granted_a_lease(&mut resumed, 12, &unaware);
+    assert!(!serves, "a ledger that lacks the erasure serves");
+}
+
+#[test]
+fn most_hospitals_replace_dead_keepers_after_a_break_if_a_lease_or_an_operator_speaks_for_the_hub()
+{
+    for has_lease in [true, false] {
+        let (mut script, others) = (deserted(12), Vec::from_iter(5..=12));
+        script.sites_ahead_ms = 60_000;
+        for &site in &others {
+            script.show(hello_of(&script, site));
+        }
+        match has_lease {
+            true => {
+                kill(&mut script, 12..=12);
+                script.hello_with_lease(12);
+            }
+            false => script.say(12, ToHub::NothingRestored),
+        }
+        assert!(is_granted_a_lease(&mut script, 5, &others));
+        let reply = script.call(5, Call::erase([PATIENT]));
+        assert!(matches!(reply, Some(Reply::Accepted(_))));
+    }
+}
+
+#[test]
+fn nor_does_it_go_by_keepers_that_have_missed_their_own_replacement() {
+    let mut lost = running(12);
+    kill(&mut lost, 1..=4);
+    lost.pass(5_000, &Vec::from_iter(5..=12));
+    let reply = lost.call(5, Call::erase([PATIENT]));
+    assert!(matches!(reply, Some(Reply::Accepted(_))));
+
+    let mut resumed = deserted(12);
+    resumed.sites_ahead_ms = 60_000;
+    (1..=4).for_each(|site| resumed.show(hello_of(&resumed, site)));
+    assert!(!is_granted_a_lease(&mut resumed, 1, &[1, 2, 3, 4]));
+    (5..=6).for_each(|site| resumed.show(hello_of(&resumed, site)));
+    assert!(is_granted_a_lease(&mut resumed, 1, &[1, 2, 3, 4, 5, 6]));
+}

@@ -56,8 +56,10 @@ impl LeaderState {
         let leaving = self.leaving.drain(..);
         self.deferred
             .extend(leaving.map(|link| (link, DeferredReply::Farewell)));
-        let events = self.evidence.take_events(state);
+        let mut events = self.evidence.take_events(state);
         if !events.is_empty() {
+            let halts = events.iter().any(|it| matches!(it, Event::Halt { .. }));
+            events.extend(self.keeping.note_before_halt(state).filter(|_| halts));
             return Some(events);
         }
         let events = self.conclude_survey(state);
@@ -71,6 +73,7 @@ impl LeaderState {
             }
         }
         let mut entry = EntryBuilder::new(state, self.receipt_key, now, wall_ms);
+        entry.may_be_resumed = self.keeping.may_be_resumed(state);
         let trusted = self.is_trusted(state);
         let was_brief = self.was_last_entry_brief;
         let (mut has_queue, mut is_brief) = (false, false);
@@ -163,7 +166,10 @@ impl LeaderState {
                 .continuity
                 .next_event(state, now, &entry.events);
             entry.events.extend(hold);
-            entry.events.extend(self.keeping.note_for_successors(state));
+            entry
+                .events
+                .extend(self.keeping.note_for_successors(state, now));
+            entry.events.extend(self.keeping.continuity.take_era());
         }
         if must_begin_setting_aside(&entry, trusted) {
             entry.events.insert(0, Event::BeginSettingAside);

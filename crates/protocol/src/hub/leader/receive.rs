@@ -80,7 +80,7 @@ impl LeaderState {
             self.dismiss(outputs, site);
             self.slots.begin_session(site);
             self.sites.insert(link, site);
-            self.keeping.begin_session(state, &hello);
+            self.keeping.begin_session(state, now, &hello);
             let preamble = self.preambles.remove(&link).unwrap_or_default();
             self.evidence.note_trail(site, preamble.has_links_to_show);
             let continuity = &mut self.keeping.continuity;

@@ -18,6 +18,9 @@
 //! 4. A survey or a recovery is under way, or has only just ended.
 //! 5. Its operator says that nothing was restored.
 //!
+//! The keepers' word needs half of the members too, since most members can name other keepers. And no keeper
+//! is replaced until every session is cleared, since those that are away may be the ones who know better.
+//!
 //! Each of two hospitals is a quorum. So a hub that finds that it was paused needs the word of both.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -91,6 +94,8 @@ pub(in crate::hub) struct Continuity {
     woke_at: Option<Millis>,
     /// When the last step was taken that the keepers have yet to back.
     held_at: Option<Millis>,
+    /// Whether only the keepers' word has ruled out a resumption, and no entry has said so since.
+    needs_era: bool,
 }
 
 impl Continuity {
@@ -181,14 +186,21 @@ impl Continuity {
             };
             // Once all have been heard, nobody is left who could know better.
             let is_enough = has_quorum || keepers.iter().all(|&site| was_heard(site));
+            let members = &state.guards().current.members;
+            let may_have_others = members.len() > 2 && is_quorum(members, |site| !was_heard(site));
             let former = state.guards().former.iter();
             let mut former =
                 former.flat_map(|guard| guard.members.iter().chain(&guard.doubtfully_removed));
             let has_former = is_handed_over || former.all(|&site| was_heard(site));
-            keepers.is_empty() || (has_former && is_enough)
+            keepers.is_empty() || (has_former && is_enough && !may_have_others)
         };
         let is_assured =
             |since, other_heard_at| other_heard_at > Some(since) || has_keepers_word(since);
+        let (cleared_at, waiting) = (self.uncleared.other_heard_at, &self.uncleared.began_at);
+        let mut after_a_break = waiting.values().filter(|&&since| cleared_at < Some(since));
+        self.needs_era |= !keepers.is_empty()
+            && state.has_three_hospitals()
+            && after_a_break.any(|&since| has_keepers_word(since));
         for sessions in [&mut self.uncleared, &mut self.unbacked] {
             let other_heard_at = sessions.other_heard_at;
             sessions
@@ -219,6 +231,18 @@ impl Continuity {
         let must_hold = self.held_at.is_some();
         let event = Event::HoldLastSteps(must_hold);
         (must_hold != state.holds_last_steps()).then_some(event)
+    }
+
+    /// The event that begins an [era](crate::Era), once the keepers have been heard after every session
+    /// had ended. As after a survey, whatever the ledger then lacks was never reported.
+    pub(in crate::hub) fn take_era(&mut self) -> Option<Event> {
+        std::mem::take(&mut self.needs_era).then_some(Event::BeginEra)
+    }
+
+    /// Whether every session is cleared, and one has just been heard.
+    pub(super) fn is_unbroken(&self, now: Millis) -> bool {
+        let heard_at = self.uncleared.other_heard_at;
+        self.uncleared.began_at.is_empty() && heard_at.is_some_and(|at| now < at + GRACE_MS)
     }
 
     pub(super) fn end_session(&mut self, site: SiteId) {

@@ -1,8 +1,8 @@
-//! Keeps a recovery from adding identifiers to an erasure that was complete without them.
+//! The persons that a recovery gives the erasures which were complete in lost entries.
 //!
-//! One call can erase several identifiers that are linked only through a patient who was erased before.
-//! Release d5d8d780 let the first of those complete without waiting for the others. Following the links
-//! again finds them all, and their holders would then seem to have turned up late.
+//! The keepers have each of those lists. Only the copies of earlier releases have none, and the links must
+//! then show what they were. One call can erase several identifiers that are linked only through a patient who
+//! was erased before, and release d5d8d780 let the first of those complete without waiting for the others.
 
 use std::collections::BTreeSet;
 
@@ -10,9 +10,26 @@ use itertools::Itertools;
 
 use crate::{Pseudonym, State};
 
-/// The parts of `person` that a lost history completed ahead of the rest, smallest first. The request
-/// for `start` has reached that person.
+/// The parts of `person` that a lost history completed by themselves, smallest first. The request
+/// for `start` has reached that person, which goes to the erasures that no part lists.
 pub(in crate::hub) fn parts_completed_first(
+    state: &State,
+    start: Pseudonym,
+    person: &BTreeSet<Pseudonym>,
+) -> Vec<Vec<Pseudonym>> {
+    let mut recorded = state.recorded_persons(person);
+    if recorded.is_empty() {
+        return parts_by_their_times(state, start, person);
+    }
+    // A link that the lost history lacked has erased somebody just now, whose holders need addenda.
+    let has_grown = person.iter().any(|&id| state.erasures().get(id).is_none());
+    let is_part =
+        |part: &Vec<_>| part.len() < person.len() && part.iter().all(|id| person.contains(id));
+    recorded.retain(|part| !has_grown && is_part(part));
+    recorded
+}
+
+fn parts_by_their_times(
     state: &State,
     start: Pseudonym,
     person: &BTreeSet<Pseudonym>,

@@ -21,6 +21,9 @@ use crate::{
 
 /// A site is not sound while it has failed to save a page for this long.
 const SAVING_MS: Millis = 3_000;
+/// The ledger is told this soon that a quorum has saved a request. Most erasures complete sooner, and so
+/// need no entry for it.
+const NOTING_MS: Millis = 1_000;
 
 /// A point in the ledger's history: the copies up to `reach`, and a head of at least `size` entries.
 #[derive(Clone, Copy, Default)]
@@ -47,6 +50,7 @@ struct Saver {
     /// The end of the page that it has yet to save, and since when it has had one to save.
     unsaved: Option<(Bookmark, Millis)>,
     page_length: PageLength,
+    began_at: Millis,
     heard_at: Millis,
     /// Since when it has been a [spare](spares) with a long page to come.
     spare_since: Option<Millis>,
@@ -79,6 +83,8 @@ pub(in crate::hub) struct Keeping {
     pub(super) kept: Mark,
     /// Whether `kept` covers all that an earlier leader may have reported.
     has_inherited: bool,
+    /// Since when `kept` has had requests that the ledger does not know to be saved.
+    unnoted_since: Option<Millis>,
     /// See [`Precautions::waits_for_all_sites`].
     waits_for_all_sites: bool,
 }
@@ -97,12 +103,14 @@ impl Keeping {
             continuity: Continuity::new(state, now),
             kept: Mark { size, reach },
             has_inherited: false,
+            unnoted_since: None,
             waits_for_all_sites: precautions.waits_for_all_sites,
         }
     }
 
-    pub(in crate::hub) fn begin_session(&mut self, state: &State, hello: &Hello) {
+    pub(in crate::hub) fn begin_session(&mut self, state: &State, now: Millis, hello: &Hello) {
         let saver = Saver {
+            began_at: now,
             needs_head: hello.may_have_forgotten || hello.is_unwitnessed(),
             reach_at_hello: state.reach(),
             is_newcomer: state.is_newcomer(hello.incarnation.site),
@@ -177,6 +185,15 @@ impl Keeping {
         })
     }
 
+    /// Whether the hub may have been resumed with its memory, and some member may have entries that it has
+    /// lost. No session outlasts a resumption, so that is ruled out once all are heard after the newest began.
+    pub(in crate::hub) fn may_be_resumed(&self, state: &State) -> bool {
+        let newest = self.savers.values().map(|saver| saver.began_at).max();
+        let heard_at = |site| Some(self.savers.get(&site)?.heard_at);
+        let mut members = state.governance().membership().present();
+        newest.is_none() || members.any(|site| heard_at(site) < newest)
+    }
+
     /// Whether the former guard has saved the naming of the current one.
     ///
     /// Those of its members that have not been removed are enough if they are half of it, since every
@@ -244,14 +261,21 @@ impl Keeping {
     ) -> impl Iterator<Item = (SiteId, Vec<SiteId>)> {
         self.continuity.overdue(now).map(move |(site, since)| {
             let former = self.failing_former_guard(state, now).into_iter();
-            let needed = former
-                .flat_map(|guard| &guard.keepers)
-                .chain(state.keepers());
             let is_missing = |keeper: &SiteId| {
                 self.savers
                     .get(keeper)
                     .is_none_or(|saver| saver.heard_at < since)
             };
+            let members = &state.guards().current.members;
+            let lacks_members = is_quorum(state.keepers(), |site| !is_missing(&site))
+                && is_quorum(members, |site| is_missing(&site));
+            let needed = former
+                .flat_map(|guard| &guard.keepers)
+                .chain(if lacks_members {
+                    members
+                } else {
+                    state.keepers()
+                });
             (
                 site,
                 needed
@@ -269,15 +293,32 @@ impl Keeping {
         self.kept.size
     }
 
-    /// The event that tells later leaders how far a quorum has come, if that would let them report more.
-    pub(in crate::hub) fn note_for_successors(&self, state: &State) -> Option<Event> {
+    /// The event that tells later leaders how far a quorum has come, if that would let them report more,
+    /// or defend what was reported of an open erasure.
+    pub(in crate::hub) fn note_for_successors(
+        &mut self,
+        state: &State,
+        now: Millis,
+    ) -> Option<Event> {
         let Mark { size, reach } = self.kept;
-        let is_news = state.noted_as_saved().is_none_or(|(_, noted)| {
-            noted.links < reach.links || noted.completions < reach.completions
-        });
-        let event = Event::Saved { size, reach };
+        let noted = state.noted_as_saved().map(|(_, reach)| reach);
+        let has_requests = noted.is_some_and(|noted| noted.requests < reach.requests);
+        self.unnoted_since = has_requests.then(|| self.unnoted_since.unwrap_or(now));
+        let is_news = noted
+            .is_none_or(|noted| noted.links < reach.links || noted.completions < reach.completions)
+            || self
+                .unnoted_since
+                .is_some_and(|since| now >= since + NOTING_MS);
         let is_due = self.has_inherited && is_news && state.has_three_hospitals();
-        is_due.then_some(event)
+        self.unnoted_since.take_if(|_| is_due);
+        is_due.then_some(Event::Saved { size, reach })
+    }
+
+    /// The same for the entry that halts the ledger, after which nobody could say how far that was.
+    pub(in crate::hub) fn note_before_halt(&self, state: &State) -> Option<Event> {
+        let Mark { size, reach } = self.kept;
+        let (noted_size, _) = state.noted_as_saved().unwrap_or_default();
+        (size > noted_size).then_some(Event::Saved { size, reach })
     }
 
     /// The first entry whose completions a quorum may lack. Nothing until a quorum or the ledger has said

@@ -1,7 +1,7 @@
 //! Chooses the keepers, and replaces those that stop saving.
 //!
-//! Any choice is safe, because new keepers confirm nothing before the handover, and each counts only
-//! for what it has saved. So this only has to choose well, and seldom: a new keeper fetches the whole
+//! Any choice is safe once [continuity](super::continuity) is shown, because new keepers confirm nothing
+//! before the handover, and each counts only for what it has saved. So this only has to choose well, and seldom: a new keeper fetches the whole
 //! history.
 
 use std::collections::BTreeMap;
@@ -71,6 +71,10 @@ impl Naming {
         let keepers = self.choose(state, keeping, &members, now);
         let current = &guards.current;
         if keepers.is_empty() || (keepers == current.keepers && members == current.members) {
+            return None;
+        }
+        let is_replacing = current.keepers.iter().any(|site| !keepers.contains(site));
+        if is_replacing && !keeping.continuity.is_unbroken(now) {
             return None;
         }
         // The first handover needs most members anyway, and the choice is better once they are here.

@@ -80,6 +80,15 @@ impl Erasures {
         self.changes.extend(self.indexes.get(pseudonym));
     }
 
+    /// Has every keeper get a new copy of the completion of `pseudonym`, if there is one.
+    pub(in crate::state) fn repeat_completion(&mut self, pseudonym: Pseudonym) {
+        let index = self
+            .indexes
+            .get(pseudonym)
+            .filter(|_| self.is_complete(pseudonym));
+        self.completions.extend(index);
+    }
+
     /// Has the first `requests` changes and the first `completions` count again, so that every keeper gets
     /// new copies of them.
     pub(in crate::state) fn repeat_changes(&mut self, (requests, completions): (usize, usize)) {

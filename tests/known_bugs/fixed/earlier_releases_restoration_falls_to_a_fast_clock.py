@@ -1,9 +1,7 @@
 """Under release 9c4fe45, a link is withdrawn while the hub's clock is two hours ahead. All nodes but one site go back to a backup, and the link is restored while that site is down.
-The site returns after the upgrade, and the ledger is recovered. An erasure of one id then leaves the other, with no draft.
+The site returns after the upgrade, and the ledger is recovered. An erasure of one id must then reach the other, at least by a draft (promise 37).
 
-It breaks promise 37 (an erasure covers every id whose link was confirmed).
-The cause is that this release wrote no `Unopposed` remark, so only the clocks order the two calls (crates/protocol/src/state/pair.rs).
-It would be right to open a draft. With `control`, this release takes both calls."""
+With `control`, this release takes both calls."""
 
 from earlier import upgraded
 from federation import Federation
