@@ -21,6 +21,10 @@ The site then asks what has become of the rows, a part at a time. Those question
 **Judging it in one step.** The ordinary rule runs on the pairs of each row's least id, which make the same persons as all pairs would. A row stays withdrawn if any of its pairs was, so the pairs between ids that have ever had a withdrawal are added, up to 50,000.
 Past that bound, a row that would stay withdrawn may count as linked. That can refuse a request, and cannot let a part stand. The quota for all rows is spent at once.
 
+**A lost ledger.** Our first version stopped there, and the keepers had only the pairs, 4,096 to a page. A ledger that was lost in the middle would have got a part back. So the keepers now save the rows first.
+Whoever has one pair then has the whole request, and a recovery finishes it. A last copy says that every pair is saved, or each recovery would write all past requests again.
+Dropping the pairs of an unfinished request instead would be wrong: an erasure may already have relied on a row of a withdrawal.
+
 **What we nearly got wrong.**
 
 - A second long request for the same people first waited in line. A client that gives up after eight seconds would then have queued a new pass with every try. It gets 503 instead.

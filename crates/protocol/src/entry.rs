@@ -369,10 +369,13 @@ pub enum Event {
         quota: Quota,
         bytes: u64,
     },
-    /// A long request of links is accepted whole. This is of the third vocabulary.
+    /// A long request of links is accepted whole, or a site has given back rows of one. This is of the third vocabulary.
     LongRequest(Box<crate::LongRequest>),
     /// The links in this entry complete these rows of long requests. This is of the third vocabulary.
     RowsWritten(Vec<crate::Position>),
+    /// A site has given back every pair of the long request which ends at this position. This is of the
+    /// third vocabulary.
+    RowsEnded(crate::Position),
     /// The keepers have been heard after a time in which the hub may have been resumed with its memory, so
     /// a new [`Era`](crate::Era) begins. This is of the third vocabulary.
     BeginEra,

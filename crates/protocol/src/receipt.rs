@@ -46,6 +46,10 @@ pub enum Subject {
     Enrolled(SiteId, Pseudonym),
     /// That hospital's commitment to its whole roster, unless that is empty. Sites get it only sealed.
     FinalRoster(SiteId, Option<Commitment>),
+    /// Part of a long request of links. Sites get it only sealed.
+    Row(crate::RowCopy),
+    /// That the copies before this one have every pair of the long request which ends at this position.
+    RowsEnded(crate::Position),
 }
 
 impl Subject {
@@ -59,7 +63,7 @@ impl Subject {
     pub(crate) fn turn(&self) -> Turn {
         match self {
             Subject::Link(link) if link.holds() => Turn::Links,
-            Subject::Link(_) | Subject::Remark(_) => Turn::Withdrawals,
+            Subject::Link(_) | Subject::Remark(_) | Subject::Row(_) => Turn::Withdrawals,
             _ => Turn::Requests,
         }
     }
@@ -69,6 +73,7 @@ impl Subject {
             Self::Request(request) | Self::Attributed(request, _) => request.asked_at.as_mut(),
             Self::Account(account) => account.request.asked_at.as_mut(),
             Self::Link(link) => Some(&mut link.author.site),
+            Self::Row(copy) => Some(&mut copy.author.site),
             Self::Completion(completion) => completion.holder.as_mut(),
             Self::Detail(detail) => detail.site_mut(),
             Self::Remark(PairRemark {
@@ -79,7 +84,7 @@ impl Subject {
             | Self::Start(Start { site, .. })
             | Self::Enrolled(site, _)
             | Self::FinalRoster(site, _) => Some(site),
-            Self::Held(_) | Self::Remark(_) | Self::FenceHolds(_) => None,
+            Self::Held(_) | Self::Remark(_) | Self::FenceHolds(_) | Self::RowsEnded(_) => None,
         }
     }
 }
@@ -115,6 +120,8 @@ impl Receipt {
             | Subject::Start(_)
             | Subject::Enrolled(..)
             | Subject::FinalRoster(..)
+            | Subject::Row(_)
+            | Subject::RowsEnded(_)
             | Subject::Remark(_) => None,
         }
     }

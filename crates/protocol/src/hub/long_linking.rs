@@ -12,7 +12,7 @@ use super::quota::{OVERHEAD_BYTES, Purpose, Quotas};
 use crate::encoding::encode;
 use crate::{
     Call, Digest, Event, Identifier, LinkAction, LinkChange, LinkRefusal, LinkState, LongRequest,
-    LongTerms, PatientLink, Position, Pseudonym, Query, Reply, encoded_bytes,
+    LongTerms, PatientLink, Position, Pseudonym, Query, Reply, RowCopy, encoded_bytes,
 };
 
 /// One entry has about this many pairs of long requests. The leader does nothing else meanwhile.
@@ -40,17 +40,12 @@ impl EntryBuilder<'_> {
         change: &LinkChange,
         (state, lists): (LinkState, &[Vec<Identifier>]),
     ) -> Result<LinkReply, Reply> {
-        let terms = LongTerms {
-            author: sender.author,
-            is_limited: sender.is_limited,
-            local_systems: change.local_systems.clone(),
-            state,
-        };
-        let name = Digest::of("tamsin long request 1", &[&encode(&(&terms, lists))]);
-        let unwritten = self.state.unwritten_rows();
-        if (change.first_sent_at).is_some_and(|since| unwritten.was_accepted_after(name, since)) {
+        let asked = (sender.author, sender.is_limited, state, lists);
+        let name = Digest::of("tamsin long request 1", &[&encode(&asked)]);
+        let long = self.state.long_requests();
+        if (change.first_sent_at).is_some_and(|since| long.was_accepted_after(name, since)) {
             return Ok(LinkReply::default());
-        } else if !unwritten.is_empty() && !self.write_rows_near(change.pseudonyms()) {
+        } else if long.has_unwritten() && !self.write_rows_near(change.pseudonyms()) {
             // It does not wait in line, or each of its sender's tries would be carried out in turn.
             let reason = "an earlier request of links for the same people is still being written; \
                           ask again";
@@ -61,6 +56,15 @@ impl EntryBuilder<'_> {
                 .iter()
                 .map(|list| (self.next_position(), list.clone())),
         );
+        let terms = LongTerms {
+            author: sender.author,
+            is_limited: sender.is_limited,
+            local_systems: change.local_systems.clone(),
+            state,
+            last: self.position,
+            rows: rows.len() as u32,
+        };
+        let name = Some(name);
         let request = LongRequest { name, terms, rows };
         let pairs = match state {
             LinkState::Made | LinkState::Restored => self.judge_new_links(sender, &request)?,
@@ -115,7 +119,7 @@ impl EntryBuilder<'_> {
     /// Writes the rows that must come before `call`, as far as this entry has room. Returns whether
     /// none is left, so that the call finds every long request whole.
     pub(super) fn make_way_for(&mut self, call: &Call) -> bool {
-        if self.state.unwritten_rows().is_empty() || self.state.is_halted() {
+        if !self.state.long_requests().has_unwritten() || self.state.is_halted() {
             return true;
         }
         self.write_rows_near(match call {
@@ -139,15 +143,27 @@ impl EntryBuilder<'_> {
     }
 
     fn write_rows_near(&mut self, ids: Vec<Pseudonym>) -> bool {
-        let rows = self.state.unwritten_rows().near(&self.links, ids);
+        let rows = self.state.long_requests().near(&self.links, ids);
         self.write_rows(rows.into_iter())
     }
 
     /// Goes on with the oldest request, whose sender may be gone.
     pub(super) fn write_oldest_rows(&mut self) {
-        let unwritten = self.state.unwritten_rows();
-        if !unwritten.is_empty() {
-            self.write_rows(unwritten.all());
+        let long = self.state.long_requests();
+        if long.has_unwritten() {
+            self.write_rows(long.unwritten());
+        }
+    }
+
+    /// Takes back those of the rows in `copies` that the ledger lacks.
+    pub(super) fn restore_rows(&mut self, copies: Vec<RowCopy>) {
+        for mut part in LongRequest::from_copies(copies) {
+            let (long, request) = (self.state.long_requests(), part.terms.last);
+            part.rows.retain(|&(row, _)| long.lacks(request, row));
+            if !part.rows.is_empty() {
+                self.position = self.position.join(request);
+                self.events.push(Event::LongRequest(Box::new(part)));
+            }
         }
     }
 
@@ -160,12 +176,12 @@ impl EntryBuilder<'_> {
             } else if self.long.pairs >= STEP_PAIRS {
                 return false;
             }
-            let (list, terms, last) = self.state.unwritten_rows().get(position);
-            let row = Row::of(terms, 0, &list);
+            let (list, terms) = self.state.long_requests().get(position);
+            let row = Row::of(&terms, 0, &list);
             let mut links = self.links_at(&list, terms.author, position).collect_vec();
             if position.epoch < self.state.epoch() {
                 // Lost entries may have written this row, and later words on its pairs too.
-                let is_later = |word: &PatientLink| !word.position.precedes(last);
+                let is_later = |word: &PatientLink| !word.position.precedes(terms.last);
                 links.retain(|link| !attempt.graph.pair(link.ends).words().iter().any(is_later));
             }
             let mut reply = LinkReply::default();

@@ -15,7 +15,7 @@ impl EntryBuilder<'_> {
         let (mut accounts, mut links, mut completions) = (Vec::new(), Vec::new(), Vec::new());
         let (mut held, mut remarks, mut details) = (Vec::new(), Vec::new(), Vec::new());
         let (mut removed, mut holds) = (Vec::new(), state.fence_holds());
-        let mut starts = BTreeMap::new();
+        let (mut starts, mut rows, mut ended) = (BTreeMap::new(), Vec::new(), Vec::new());
         let redeem = |receipt| key.redeem(receipt, state.governance().membership());
         for subject in receipts.into_iter().filter_map(redeem) {
             match subject {
@@ -25,6 +25,8 @@ impl EntryBuilder<'_> {
                 }
                 Subject::Account(account) => accounts.push(account),
                 Subject::Link(link) => links.push(link),
+                Subject::Row(copy) => rows.push(copy),
+                Subject::RowsEnded(last) => ended.push(last),
                 Subject::Completion(completion) => completions.push(completion),
                 Subject::Detail(detail) => details.push(detail),
                 Subject::Held(pseudonym) => held.push(pseudonym),
@@ -56,7 +58,10 @@ impl EntryBuilder<'_> {
         if !held.is_empty() {
             self.events.push(Event::WereHeld(held));
         }
+        self.restore_rows(rows);
         self.restore_links(remarks, links);
+        ended.retain(|&last| !state.long_requests().has_ended(last));
+        self.events.extend(ended.into_iter().map(Event::RowsEnded));
         let latest = self.restore_accounts(site, &accounts)?;
         completions.retain(|completion| self.lacks_completion(&latest, completion));
         if !completions.is_empty() {

@@ -3,6 +3,7 @@
 use itertools::Itertools;
 
 use super::State;
+use super::links::Change;
 use super::reports::Reporter;
 use crate::copies::Reach;
 use crate::{Bookmark, Pseudonym, Subject};
@@ -47,12 +48,20 @@ impl State {
     /// completions last, so that whoever has a request also has the links that it followed.
     pub(crate) fn page_after(&self, mut reach: Reach) -> (Vec<Subject>, Reach) {
         let mut subjects = Vec::new();
-        for ends in self.links.changed_after(reach.links) {
+        for change in self.links.changed_after(reach.links) {
             if subjects.len() >= PAGE_LINKS {
                 return (subjects, reach);
             }
-            subjects.extend(self.dates_of(ends));
-            subjects.extend(self.links.subjects(ends));
+            match change {
+                Change::Pair(ends) => {
+                    subjects.extend(self.dates_of(ends));
+                    subjects.extend(self.links.subjects(ends));
+                }
+                Change::Row { request, row } => {
+                    subjects.extend(self.long_requests.copies_of(request, row))
+                }
+                Change::RowsEnded(request) => subjects.push(Subject::RowsEnded(request)),
+            }
             reach.links += 1;
         }
 

@@ -27,6 +27,17 @@ type CarrierKey = (Pseudonym, SiteId, Pseudonym);
 /// [`Graph::links_among`] counts about this many numbers around one identifier at most.
 const NUMBERS_COUNTED_MAX: usize = 256;
 
+/// One step in the history of links, of which the keepers get copies.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) enum Change {
+    /// Something was said or noted of this pair.
+    Pair([Pseudonym; 2]),
+    /// A long request has this row.
+    Row { request: Position, row: Position },
+    /// Every pair of this long request has been written.
+    RowsEnded(Position),
+}
+
 /// Every link ever made or withdrawn.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Links {
@@ -56,7 +67,7 @@ pub(crate) struct Links {
     /// See [`Remark::Unsourced`].
     pub(super) unsourced_until: Option<Position>,
     /// Where each changed, oldest first.
-    changes: List<(LogIndex, [Pseudonym; 2])>,
+    changes: List<(LogIndex, Change)>,
 }
 
 tables!(
@@ -127,7 +138,7 @@ impl Links {
         }
         let joins = link.holds().then(|| !link.is_suggestion() || pair.joins());
         self.set_ways(ends, joins);
-        self.changes.push((log_index, ends));
+        self.note_change(log_index, Change::Pair(ends));
     }
 
     /// Notes at both ends whether a pair `joins` them, or else that it does not hold.
@@ -175,7 +186,7 @@ impl Links {
             self.set_ways(ends, Some(true));
         }
         if remark.travels() {
-            self.changes.push((log_index, ends));
+            self.note_change(log_index, Change::Pair(ends));
         }
     }
 
@@ -310,7 +321,15 @@ impl Links {
     /// The pairs that changed at `log_index` or after it. One that changed twice comes twice.
     pub(crate) fn since(&self, log_index: LogIndex) -> impl Iterator<Item = [Pseudonym; 2]> {
         let changes = self.changes.iter().rev();
-        changes.map_while(move |(changed, ends)| (changed >= log_index).then_some(ends))
+        let recent = changes.take_while(move |&(changed, _)| changed >= log_index);
+        recent.filter_map(|(_, change)| match change {
+            Change::Pair(ends) => Some(ends),
+            Change::Row { .. } | Change::RowsEnded(_) => None,
+        })
+    }
+
+    pub(super) fn note_change(&mut self, log_index: LogIndex, change: Change) {
+        self.changes.push((log_index, change));
     }
 
     /// How often a link has been made, withdrawn or restored.
@@ -318,8 +337,8 @@ impl Links {
         self.changes.len()
     }
 
-    /// The pair of each change after the first `count`.
-    pub(super) fn changed_after(&self, count: usize) -> impl Iterator<Item = [Pseudonym; 2]> {
+    /// Each change after the first `count`.
+    pub(super) fn changed_after(&self, count: usize) -> impl Iterator<Item = Change> {
         (count..self.changes.len()).map(|change| self.changes.at(change).1)
     }
 

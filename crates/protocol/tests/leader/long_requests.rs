@@ -169,3 +169,50 @@ fn a_backup_from_its_middle_does_not_undo_a_later_withdrawal() {
     let status = script.status(pair[0]).unwrap();
     assert_eq!((status.identifiers, status.drafts.len()), (1, 0));
 }
+
+/// An empty ledger that has been given back these `copies` of `lost`, and nothing else.
+fn recovered(lost: &Script, mut copies: Vec<SealedCopies>) -> Script {
+    let mut script = Script::started(2, &[], false);
+    BOTH.into_iter()
+        .for_each(|site| script.show(lost.memory(site)));
+    copies.sort_by_key(|sealed| sealed.turn);
+    for sealed in copies {
+        script.call(BYSTANDER, Call::RestoreCopies(vec![sealed]));
+    }
+    BOTH.into_iter()
+        .for_each(|site| crate::copies::vouch(&mut script, site, &[]));
+    script.pass(LEASE_MS + 500, &[]);
+    assert!(!script.hub.state().is_halted());
+    BOTH.into_iter()
+        .for_each(|site| script.hello(site, 0, None));
+    script
+}
+
+#[test]
+fn a_lost_ledger_gets_all_of_it_back_or_none_wherever_the_keepers_copies_end() {
+    let mut lost = Script::new();
+    lost.call(HOLDER, making(&rows()));
+    let copies = lost.copies(BYSTANDER);
+    let words_after = |count: usize| words(&recovered(&lost, copies[..count].to_vec()));
+    let counts = [1, 3, copies.len() / 2, copies.len()];
+    assert_eq!(counts.map(words_after), [0, PAIRS, PAIRS, PAIRS]);
+
+    let whole = recovered(&lost, copies);
+    let mut events = whole.entries.iter().flat_map(|entry| &entry.events);
+    assert!(!events.any(|event| matches!(event, Event::RowsWritten(_))));
+}
+
+#[test]
+fn so_does_a_long_withdrawal() {
+    let mut lost = Script::new();
+    lost.call(HOLDER, making(&rows()));
+    let made = lost.copies(BYSTANDER).len();
+    lost.call(HOLDER, withdrawing(&rows()));
+    for (more, identifiers) in [(1, u32::from(IDS)), (3, 1)] {
+        let mut script = recovered(&lost, lost.copies(BYSTANDER)[..made + more].to_vec());
+        assert_eq!(
+            [0, LAST].map(|row| erased_in(&mut script, row)),
+            [identifiers; 2]
+        );
+    }
+}

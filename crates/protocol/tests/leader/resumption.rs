@@ -227,15 +227,12 @@ fn most_hospitals_replace_dead_keepers_after_a_break_if_a_lease_or_an_operator_s
     for has_lease in [true, false] {
         let (mut script, others) = (deserted(12), Vec::from_iter(5..=12));
         script.sites_ahead_ms = 60_000;
-        for &site in &others {
-            script.show(hello_of(&script, site));
-        }
-        match has_lease {
-            true => {
-                kill(&mut script, 12..=12);
-                script.hello_with_lease(12);
-            }
-            false => script.say(12, ToHub::NothingRestored),
+        (5..=11).for_each(|site| script.show(hello_of(&script, site)));
+        if has_lease {
+            script.hello_with_lease(12);
+        } else {
+            script.show(hello_of(&script, 12));
+            script.say(12, ToHub::NothingRestored);
         }
         assert!(is_granted_a_lease(&mut script, 5, &others));
         let reply = script.call(5, Call::erase([PATIENT]));

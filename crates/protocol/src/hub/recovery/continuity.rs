@@ -187,7 +187,8 @@ impl Continuity {
             // Once all have been heard, nobody is left who could know better.
             let is_enough = has_quorum || keepers.iter().all(|&site| was_heard(site));
             let members = &state.guards().current.members;
-            let may_have_others = members.len() > 2 && is_quorum(members, |site| !was_heard(site));
+            let may_have_others = members.len() > 2
+                && is_quorum(members, |site| state.belongs(site) && !was_heard(site));
             let former = state.guards().former.iter();
             let mut former =
                 former.flat_map(|guard| guard.members.iter().chain(&guard.doubtfully_removed));
