@@ -1,5 +1,7 @@
 # A site of d5d8d780 refused assumed times, and nothing said why
 
+The check for an earlier site, and its test, went when a release came to speak only one wire format.
+
 **Found by** a reading of the command at 06b20d1d, and then by running it against a site of d5d8d780.
 
 **How it showed.** `tamsin load --as-of` with undated Patients declared their systems, and then failed with "a field is missing, unknown or of the wrong type" and the advice to run it again.

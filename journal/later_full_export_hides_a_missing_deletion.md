@@ -1,5 +1,7 @@
 # A later full export hid a missing deletion
 
+**Fixed since** by [one rule for what an export is](what-one-export-is.md). What follows is the earlier record.
+
 **Found by** an independent test of series of FHIR exports.
 
 **How it showed.** Two full exports were named, and the server had deleted a pulse between them. That pulse was stored.

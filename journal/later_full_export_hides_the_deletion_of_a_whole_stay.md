@@ -1,5 +1,7 @@
 # A later full export hid the deletion of a whole stay
 
+**Fixed since** by [one rule for what an export is](what-one-export-is.md). What follows is the earlier record.
+
 **Found by** an independent test of series of FHIR exports.
 
 **How it showed.** Two full exports were named, and the later one had none of a stay's results. The stay was stored all the same.

@@ -1,5 +1,7 @@
 # A linked folder hides its manifest from a replacement
 
+**Fixed since** by [having each stay remember its exports](a-stay-remembers-its-exports.md). What follows is the earlier record.
+
 **Found by.** An independent test of the last fixes, at ae2e57ef.
 
 **How it showed.** An old export was named by a linked folder below its manifest, and removed a newer record under `--fhir-replace`.
@@ -8,4 +10,4 @@
 
 **What was weighed.** Searching around every path as it was named could refuse honest paths with `..`, and would miss chains of links. It has not been tried.
 
-**The test.** [Its script](../tests/known_bugs/inputs/linked_folder_hides_its_manifest_from_a_replacement.py) is an expected failure.
+**The test.** [Its script](../tests/known_bugs/fixed/linked_folder_hides_its_manifest_from_a_replacement.py) is an expected failure.

@@ -1,5 +1,7 @@
 # Naming an export's files hid its manifest
 
+**Fixed since** by [one rule for what an export is](what-one-export-is.md). What follows is the earlier record.
+
 **Who found it.** A test of the clients and connectors, on 84abcf5a. It left this as a lead.
 
 **How it showed.** `tamsin load export/*.ndjson` loaded an export that its manifest showed to be partial.

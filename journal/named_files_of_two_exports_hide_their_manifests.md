@@ -1,5 +1,7 @@
 # Named files of two exports hid their manifests
 
+**Fixed since** by [one rule for what an export is](what-one-export-is.md). What follows is the earlier record.
+
 **Who found it.** A test of the fixes to series of exports, on c5c58c2f.
 
 **How it showed.** `full/*.ndjson tuesday/*.ndjson` loaded although an increment was missing.

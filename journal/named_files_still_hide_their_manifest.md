@@ -1,5 +1,7 @@
 # Named files still hid their manifest
 
+**Fixed since** by [one rule for what an export is](what-one-export-is.md). What follows is the earlier record.
+
 **Found by** an independent test of series of FHIR exports.
 
 **How it showed.** An older export removed newer hours under `--fhir-replace`, if its files were named one by one and it had a further file, a second manifest or only a log.

@@ -1,5 +1,7 @@
 # Named files with a folder of deletions were refused
 
+**Fixed since** by [one rule for what an export is](what-one-export-is.md). What follows is the earlier record.
+
 **Found by** an independent test of series of FHIR exports.
 
 **How it showed.** A job named every file of an export, those in `deleted/` too. The load was refused for lacking them. Release d5d8d780 loaded it.

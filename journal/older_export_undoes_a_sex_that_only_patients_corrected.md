@@ -1,5 +1,7 @@
 # An older export can undo a sex that only Patients corrected (open)
 
+**Fixed since** by [having each stay remember its exports](a-stay-remembers-its-exports.md). What follows is the earlier record.
+
 **Who found it.** A second reader of a changed test.
 
 **How it showed.** An export of Patients corrected a sex. The full export, loaded alone with `--fhir-replace`, put the old one back. So it is with an age, and with a start that only an export of Encounters has corrected.
@@ -8,4 +10,4 @@
 
 **What else was weighed.** We built dating the stay by that correction, and [it brought retracted stays back](fresh_patients_let_an_old_export_undo_a_retraction.md) with no flag at all. Both of those bugs are worse. A fix needs a time of its own for these columns, in the route and in the store.
 
-**The test.** [Its script](../tests/known_bugs/inputs/older_export_undoes_a_sex_that_only_patients_corrected.py) is an expected failure.
+**The test.** [Its script](../tests/known_bugs/fixed/older_export_undoes_a_sex_that_only_patients_corrected.py) is an expected failure.

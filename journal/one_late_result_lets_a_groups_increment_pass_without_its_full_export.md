@@ -1,5 +1,7 @@
 # One late result let a Group's increment pass without its full export
 
+**Fixed since** by [one rule for what an export is](what-one-export-is.md). What follows is the earlier record.
+
 **Found by** an independent test of series of FHIR exports.
 
 **How it showed.** A stay was stored without its first 47 hours, since the increment had a reading from ten minutes before its `_since`.

@@ -1,5 +1,7 @@
 # Replaced labels return after a moved start was loaded
 
+**Fixed since** by [having each stay remember its exports](a-stay-remembers-its-exports.md). What follows is the earlier record.
+
 **Found by** our own look for [the same mistake](replaced_labels_return_with_a_moved_start.md) elsewhere.
 
 **How it showed.** An onset was corrected, and an increment that moved the stay's start was loaded. A later load with the old labels and no `--as-of` brought the replaced onset back.
@@ -8,4 +10,4 @@
 
 **It is open.** We tried refusing labels whose first versions have a former onset, and the script then passed. But former onsets count from different starts, so a later correction to a new onset was refused too. We left it out. The site would have to store each onset's own time. Labels with `--as-of` are judged by that time.
 
-**The test.** [An expected failure](../tests/known_bugs/inputs/replaced_labels_return_after_a_moved_start_was_loaded.py).
+**The test.** [An expected failure](../tests/known_bugs/fixed/replaced_labels_return_after_a_moved_start_was_loaded.py).

@@ -1,5 +1,7 @@
 # A value that was corrected before a fresh start could not be retracted
 
+**Fixed since** by [having each stay remember its exports](a-stay-remembers-its-exports.md). What follows is the earlier record.
+
 **Found by** an independent test of series of FHIR exports.
 
 **How it showed.** A hospital started afresh with `--fhir-replace`. The new series then retracted a pulse that the former one had corrected, and was refused for that stay.

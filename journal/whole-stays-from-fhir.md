@@ -1,5 +1,7 @@
 # How can a later FHIR export be loaded without losing values?
 
+The counting of versions that this page chose has since been [replaced](a-stay-remembers-its-exports.md).
+
 **Problem.** A row replaces its whole hour. An incremental export with one lactate therefore removed that hour's heart rate, and an observation that
 became `entered-in-error` stayed stored, since it made no row at all. Nothing in an export's NDJSON files says that it is an increment.
 

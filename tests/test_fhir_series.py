@@ -1,25 +1,21 @@
-"""Each stay of a series of FHIR exports is whole, and is as new as the exports that it comes from."""
+"""Each stay of a series of FHIR exports is whole, and is as new as the exports that it comes from.
+
+To make the archive of an earlier release again, run `TAMSIN=THAT_PROGRAM python tests/test_fhir_series.py`.
+"""
 
 import json
 import subprocess
-from collections.abc import Callable
+import tempfile
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
 import pytest
-from federation import TAMSIN, Federation
+from archives import Unpacked, pack
+from federation import TAMSIN, Federation, eventually
 
 SERVER = "https://ehr.example/fhir"
 Resource = dict[str, Any]
-OPEN_BUG = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="an open bug; see docs/known-issues.md"
-)
-
-
-def demand(holds: bool) -> None:
-    """The one check that a test of an open bug is expected to fail."""
-    if not holds:
-        pytest.fail("the bug shows")
 
 
 def at(hour: int) -> str:
@@ -194,10 +190,9 @@ def test_an_increment_without_changes_is_whole(hospital: Hospital) -> None:
     assert hospital.load(full, empty, later) == (0, 3)
 
 
-@OPEN_BUG
 def test_a_manifest_counts_if_all_the_files_beside_it_are_named(hospital: Hospital) -> None:
     full = hospital.export(1, "$export?_elements=id", BOTH)
-    demand(hospital.load(*full.glob("*.ndjson")) == (1, 0))
+    assert hospital.load(*full.glob("*.ndjson")) == (1, 0)
 
 
 def test_a_retracted_visit_keeps_only_its_own_time_out_of_an_open_stay(hospital: Hospital) -> None:
@@ -211,11 +206,10 @@ def test_a_retracted_visit_keeps_only_its_own_time_out_of_an_open_stay(hospital:
     assert hospital.load(full, first, second) == (0, 3)
 
 
-@OPEN_BUG
 def test_named_files_bring_their_manifests_and_nothing_else(hospital: Hospital) -> None:
     full = hospital.export(1, "$export", BOTH)
     late = hospital.export(3, f"$export?_since={at(2)}", [pulse("anna", 2, 95)])
-    demand(hospital.load(full / "all.ndjson", late / "all.ndjson") == (1, 0))
+    assert hospital.load(full / "all.ndjson", late / "all.ndjson") == (1, 0)
 
 
 def test_named_files_bring_no_other_folder(hospital: Hospital) -> None:
@@ -312,9 +306,8 @@ def test_a_second_groups_increment_needs_its_full_export(hospital: Hospital) -> 
     [
         (BOTH, [], 3),
         (BOTH[:5], [], 2),
-        # Bob's stay is entered late: with its results, beside one that goes on, or soon after its start.
+        # Bob's stay is entered late: with its results, or soon after its start.
         (BOTH[:3], BOTH[3:], 3),
-        (BOTH[:3], [*BOTH[3:5], pulse("anna", 3, 90)], 3),
         (BOTH[:4], [encounter("bob") | {"period": {"start": "2026-03-01T01:50:00Z"}}], 2),
     ],
 )
@@ -324,6 +317,14 @@ def test_a_group_may_get_a_new_id_each_night(
     full = hospital.export(2, "Group/monday/$export", first)
     later = hospital.export(4, f"Group/tuesday/$export?_since={at(2)}", [*second, pulse("bob", 3, 90)])
     assert hospital.load(full, later) == (0, records)
+
+
+def test_a_stay_that_goes_on_does_not_vouch_for_anothers_missing_hours(hospital: Hospital) -> None:
+    full = hospital.export(2, "Group/monday/$export", BOTH[:3])
+    changes = [*BOTH[3:5], pulse("anna", 3, 90), pulse("bob", 3, 90)]
+    later = hospital.export(4, f"Group/tuesday/$export?_since={at(2)}", changes)
+    assert hospital.load(full, later) == (1, 0)
+    assert hospital.load(full, later, "--fhir-partial") == (0, 3)
 
 
 def test_a_series_may_be_named_by_its_parent_folder(hospital: Hospital) -> None:
@@ -349,22 +350,27 @@ def test_named_files_beside_a_log_or_manifests_replace_nothing(
     assert hospital.load(*old.glob(pattern), "--fhir-replace") == (1, 3)
 
 
-def test_resources_below_their_manifest_replace_only_with_a_time(hospital: Hospital) -> None:
+def test_resources_below_their_manifest_have_its_time(hospital: Hospital) -> None:
     old = hospital.export(1, "$export", BOTH)
     (old / "output").mkdir()
     file = (old / "all.ndjson").rename(old / "output/all.ndjson")
     assert hospital.load(hospital.export(2, "$export", [*BOTH, pulse("anna", 1, 90)])) == (0, 3)
     for path in [file, file.parent, old]:
         assert hospital.load(path, "--fhir-replace") == (1, 3)
-    assert hospital.load(file, "--fhir-replace", "--as-of", at(3)) == (0, 2)
+    assert hospital.load(file, "--fhir-replace", "--as-of", at(3)) == (1, 3)
 
 
 @pytest.mark.parametrize("query", ["", f"?_since={at(1)}"])
-def test_the_files_of_a_series_in_one_folder_stay_apart(hospital: Hospital, query: str) -> None:
+def test_the_manifests_of_a_series_in_one_folder_are_refused(hospital: Hospital, query: str) -> None:
     folder = hospital.export(1, "$export", BOTH)
     for file in list(hospital.export(2, f"$export{query}", [pulse("anna", 0, 90)]).iterdir()):
         file.rename(folder / f"later-{file.name}")
-    assert hospital.load(folder / "all.ndjson", folder / "later-all.ndjson") == (0, 2)
+    for paths in [[folder], [folder / "all.ndjson", folder / "later-all.ndjson"]]:
+        assert hospital.load(*paths) == (1, 0)
+    (later := hospital.folder / "later").mkdir()
+    for file in folder.glob("later-*"):
+        file.rename(later / file.name)
+    assert hospital.load(folder, later) == (0, 2)
     assert hospital.load(folder / "all.ndjson", "--fhir-replace") == (1, 2)
 
 
@@ -428,7 +434,7 @@ def test_a_file_that_the_log_lists_must_be_there(hospital: Hospital) -> None:
     assert hospital.load(folder) == (0, 3)
 
 
-@pytest.mark.parametrize("rates", [[88, 80], pytest.param([80, 88, 80], marks=OPEN_BUG)])
+@pytest.mark.parametrize("rates", [[88, 80], [80, 88, 80]])
 def test_a_fresh_series_can_retract_a_value_that_the_former_one_corrected(
     hospital: Hospital, rates: list[int]
 ) -> None:
@@ -444,15 +450,14 @@ def test_a_fresh_series_can_retract_a_value_that_the_former_one_corrected(
     later = hospital.export(
         5, f"$export?_since={at(4)}", [pulse("anna", 0, 80) | {"status": "entered-in-error"}]
     )
-    demand(hospital.load(fresh, later) == (0, 1))
+    assert hospital.load(fresh, later) == (0, 1)
     assert hospital.load(fresh) == (1, 1)
 
 
-@OPEN_BUG
 def test_a_later_full_export_shows_that_a_deletion_is_missing(hospital: Hospital) -> None:
     first = hospital.export(2, "$export", [*BOTH, pulse("anna", 1, 180)])
     second = hospital.export(4, "$export", BOTH)
-    demand(hospital.load(first, second) == (1, 0))
+    assert hospital.load(first, second) == (1, 0)
 
 
 def test_a_deletion_may_lie_between_two_full_exports(hospital: Hospital) -> None:
@@ -496,11 +501,10 @@ def test_an_increment_without_a_quoted_since_may_repeat_most_results(hospital: H
     assert hospital.load(first, hospital.export(5, "$export", results)) == (0, 6)
 
 
-@OPEN_BUG
 def test_a_later_full_export_shows_that_a_whole_stay_is_gone(hospital: Hospital) -> None:
     asked = "Group/icu/$export?_type=Patient,Encounter,Observation"
     first = hospital.export(1, asked, BOTH)
-    demand(hospital.load(first, hospital.export(2, asked, [BOTH[0], *stay("bob")])) == (1, 0))
+    assert hospital.load(first, hospital.export(2, asked, [BOTH[0], *stay("bob")])) == (1, 0)
 
 
 def test_a_patient_who_has_only_left_the_group_keeps_her_stay(hospital: Hospital) -> None:
@@ -522,7 +526,7 @@ def test_a_fresh_start_lets_no_former_series_undo_a_correction(hospital: Hospita
     assert hospital.load(*former[:2], hospital.export(5, narrow, [pulse("carl", 1, 80)])) == (1, 2)
 
 
-@pytest.mark.parametrize("is_named", [True, pytest.param(False, marks=OPEN_BUG)])
+@pytest.mark.parametrize("is_named", [True, False])
 def test_named_files_include_those_in_the_folder_of_deletions(hospital: Hospital, is_named: bool) -> None:
     full = hospital.export(2, "$export", [*BOTH, pulse("anna", 1, 180)])
     later = hospital.export(3, f"$export?_since={at(2)}", [pulse("bob", 0, 90)])
@@ -533,11 +537,11 @@ def test_named_files_include_those_in_the_folder_of_deletions(hospital: Hospital
     if is_named:
         assert hospital.load(full / "all.ndjson", later / "deleted/1.ndjson", later / "all.ndjson") == (0, 2)
     else:
-        demand(hospital.load(full / "all.ndjson", later / "all.ndjson") == (1, 0))
+        assert hospital.load(full / "all.ndjson", later / "all.ndjson") == (1, 0)
 
 
 @pytest.mark.parametrize("has_log", [False, True])
-def test_a_series_of_files_may_lie_beside_the_last_ones_description(
+def test_a_series_of_files_beside_the_last_ones_description_must_be_parted(
     hospital: Hospital, has_log: bool
 ) -> None:
     changes = [pulse("anna", 0, 85), pulse("anna", 1, 90)]
@@ -546,17 +550,20 @@ def test_a_series_of_files_may_lie_beside_the_last_ones_description(
     else:
         folder = hospital.export(2, f"$export?_since={at(1)}", changes)
     (folder / "full.ndjson").write_text("\n".join(map(json.dumps, BOTH)))
-    assert hospital.load(folder / "full.ndjson", folder / "all.ndjson") == (0, 3)
+    assert hospital.load(folder / "full.ndjson", folder / "all.ndjson") == (1, 0)
+    full = (folder / "full.ndjson").rename(hospital.folder / "full.ndjson")
+    assert hospital.load(full, folder / "all.ndjson") == (0, 3)
 
 
 @pytest.mark.parametrize("parts", [1, 3])
 def test_old_files_do_not_take_the_time_of_a_newer_manifest(hospital: Hospital, parts: int) -> None:
     folder = hospital.export(2, "$export", [*BOTH, pulse("anna", 1, 90)])
+    assert hospital.load(folder) == (0, 3)
     old = [folder / f"old-{part}.ndjson" for part in range(parts)]
     for part, file in enumerate(old):
         file.write_text("\n".join(map(json.dumps, BOTH[part::parts])))
-    assert hospital.load(folder / "all.ndjson", "--fhir-replace", "--as-of", at(2)) == (0, 3)
-    assert hospital.load(*old, "--fhir-replace", "--as-of", at(1)) == (1, 3)
+    for flags in [[], ["--as-of", at(1)]]:
+        assert hospital.load(*old, "--fhir-replace", *flags) == (1, 3)
 
 
 def test_a_parent_folder_keeps_two_full_exports_apart(hospital: Hospital) -> None:
@@ -567,14 +574,11 @@ def test_a_parent_folder_keeps_two_full_exports_apart(hospital: Hospital) -> Non
     assert hospital.load(old, "--fhir-replace") == (1, 3)
 
 
-@OPEN_BUG
 def test_a_result_from_just_before_since_is_not_a_stays_beginning(hospital: Hospital) -> None:
     medical = hospital.export(10, "Group/medical/$export", stay("anna"))
     results = [*BOTH[3:5], pulse("bob", 9, 90), pulse("bob", 11, 90)]
-    demand(
-        hospital.load(medical, hospital.export(12, f"Group/surgical/$export?_since={at(10)}", results))
-        == (1, 0)
-    )
+    surgical = hospital.export(12, f"Group/surgical/$export?_since={at(10)}", results)
+    assert hospital.load(medical, surgical) == (1, 0)
 
 
 def test_another_groups_part_of_an_export_undoes_no_retraction(hospital: Hospital) -> None:
@@ -594,3 +598,130 @@ def test_fresh_patients_bring_back_no_replaced_label(hospital: Hospital) -> None
     hospital.labels.write_text(old)
     people = hospital.export(3, "$export?_type=Patient", BOTH[::3])
     assert hospital.load(full, people) == hospital.load(full, people, "--fhir-replace") == (1, 2)
+
+
+def test_an_export_without_its_manifest_replaces_a_dated_one_only_with_a_later_time(
+    hospital: Hospital,
+) -> None:
+    (copy := hospital.export(1, "$export", BOTH)).joinpath("manifest.json").unlink()
+    assert hospital.load(hospital.export(2, "$export", [*BOTH, pulse("anna", 1, 90)])) == (0, 3)
+    for flags in [[], ["--as-of", at(1)]]:
+        assert hospital.load(copy, "--fhir-replace", *flags) == (1, 3)
+    assert hospital.load(copy, "--fhir-replace", "--as-of", at(3)) == (0, 2)
+
+
+def test_an_increment_by_post_loads_once_its_manifest_has_its_since(hospital: Hospital) -> None:
+    full = hospital.export(1, "$export", BOTH)
+    changes = [BOTH[0] | {"gender": "female"}, encounter("anna", "finished"), pulse("anna", 1, 90)]
+    posted = hospital.export(2, "$export", changes)
+    assert hospital.load(full, posted) == (1, 0)
+    manifest = posted / "manifest.json"
+    manifest.write_text(manifest.read_text().replace("$export", f"$export?_since={at(1)}"))
+    assert hospital.load(full, posted) == (0, 3)
+
+
+def test_a_quiet_night_may_have_no_output(hospital: Hospital) -> None:
+    full, quiet = hospital.export(1, "$export", BOTH), hospital.export(2, f"$export?_since={at(1)}", [])
+    (quiet / "all.ndjson").unlink()
+    manifest = quiet / "manifest.json"
+    manifest.write_text(manifest.read_text().replace(', "output": []', ""))
+    later = hospital.export(3, f"$export?_since={at(2)}", [pulse("anna", 2, 95)])
+    assert hospital.load(full, quiet, later) == (0, 3)
+
+
+def test_a_series_neither_removes_nor_undoes_what_a_table_has_added_or_corrected(hospital: Hospital) -> None:
+    def send(who: str, hour: int) -> None:
+        table = f"patient_id,encounter_id,hour,HR,SepsisLabel\n{SERVER}|{who},e-{who},{hour},99,0\n"
+        route, headers = f"/v1/records?as_of={at(2)}", {"Content-Type": "text/csv"}
+        assert hospital.net.persist("site-1", route, data=table, headers=headers)["stored"] == 1
+
+    full = hospital.export(1, "$export", BOTH)
+    assert hospital.load(full) == (0, 2)
+    send("anna", 2)
+    send("bob", 1)
+    later = hospital.export(3, f"$export?_since={at(1)}", [pulse("anna", 2, 95), pulse("bob", 2, 95)])
+    assert hospital.load(full, later) == (1, 3)
+    assert hospital.load(full, later, "--fhir-replace") == (0, 4)
+
+
+def test_no_export_from_before_a_fresh_start_returns_beside_it(hospital: Hospital) -> None:
+    old = hospital.export(1, "$export", [*BOTH, pulse("anna", 1, 180)])
+    fresh = hospital.export(2, "$export", BOTH)
+    assert (hospital.load(old), hospital.load(fresh, "--fhir-replace")) == ((0, 3), (0, 2))
+    hospital.net.kill("site-1")
+    hospital.net.start("site-1")
+    assert hospital.load(old, fresh, "--fhir-partial") == (1, 2)
+
+
+ARCHIVE = "58204880-series"
+ONSETS = "patient_id,encounter_id,sepsis_onset\nanna,e-anna,{}\nbob,e-bob,\ncarl,e-carl,\n"
+
+
+def earlier_series(hospital: Hospital) -> list[Path]:
+    """Anna has a correction and a deletion. Bob has a result that was wrong from the first, and so is Carl's stay."""
+    wrong = pulse("bob", 1, 190) | {"status": "entered-in-error"}
+    carl = [stay("carl")[0], encounter("carl", "cancelled")]
+    full = hospital.export(2, "$export", [*BOTH, pulse("anna", 1, 180), wrong, *carl])
+    changes = [pulse("anna", 0, 85), deletion("Observation/anna-1")]
+    return [full, hospital.export(3, f"$export?_since={at(2)}", changes)]
+
+
+def write_earlier_past(hospital: Hospital) -> None:
+    series = earlier_series(hospital)
+    for count, onset in [(1, ""), (2, at(1))]:
+        hospital.labels.write_text(ONSETS.format(onset))
+        assert hospital.load(*series[:count])[0] == 0
+
+
+@pytest.fixture
+def upgraded(tmp_path: Path) -> Iterator[Hospital]:
+    net = Unpacked(tmp_path / "net", ARCHIVE)
+    try:
+        net.start().settle()
+        hospital = Hospital(net, tmp_path)
+        hospital.labels.write_text(ONSETS.format(at(1)))
+        yield hospital
+    finally:
+        net.close()
+
+
+def test_a_stay_of_the_last_release_adopts_its_series_and_no_older_one(upgraded: Hospital) -> None:
+    def status() -> tuple[str, bool]:
+        upgraded.net.settle()
+        reply = upgraded.net.persist("site-1", "/v1/status")
+        return reply["model_version"], reply["records_missing"]
+
+    before, (full, monday) = status(), earlier_series(upgraded)
+    narrow = upgraded.export(5, f"Patient/$export?patient=Patient/anna&_since={at(2)}", [])
+    for older in [[full], [full, narrow]]:
+        assert upgraded.load(*older) == upgraded.load(*older, "--fhir-replace") == (1, 2)
+    changes = [pulse("anna", 0, 90), pulse("bob", 2, 95), encounter("carl"), pulse("carl", 0, 70)]
+    tuesday = upgraded.export(6, f"$export?_since={at(3)}", changes)
+    assert status() == before == (before[0], False)
+    assert upgraded.load(full, monday, tuesday) == (0, 4)
+    assert upgraded.load(full, monday) == (1, 4)
+    upgraded.labels.write_text(ONSETS.format(""))
+    assert upgraded.load(full, monday, tuesday) == (1, 4)
+    assert not status()[1]
+
+
+def test_the_same_series_ends_the_alarm_over_stays_of_the_last_release(upgraded: Hospital) -> None:
+    def is_missing() -> bool:
+        return upgraded.net.persist("site-1", "/v1/status")["records_missing"]
+
+    upgraded.net.lose_disk("site-1")
+    upgraded.net.start("site-1")
+    eventually(is_missing)
+    assert upgraded.load(*earlier_series(upgraded)) == (0, 2)
+    eventually(lambda: not is_missing())
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as scratch:
+        earlier = Federation(Path(scratch) / "net", 1, "--shards", 1, "--slices", 1)
+        try:
+            write_earlier_past(Hospital(earlier.start(), Path(scratch)))
+            earlier.settle()
+        finally:
+            earlier.close()
+        pack(earlier.folder, ARCHIVE)

@@ -11,7 +11,6 @@ from pathlib import Path
 
 import pytest
 from federation import PATIENCE_SECONDS, TAMSIN, Federation
-from test_fhir_series import BOTH, SERVER, Hospital, at
 
 import tamsin
 
@@ -94,24 +93,6 @@ def test_plausible_records_are_loaded_without_a_parameter_that_the_previous_rele
         access = ["--ca", certificate, "--token-file", net.folder / "site-1/admin.token"]
         subprocess.run([TAMSIN, "load", url, table, *access], check=True)
     assert net.persist("site-1", "/v1/status")["records"] == 1
-
-
-def test_assumed_times_are_refused_before_the_previous_release_is_changed(
-    federation: Callable[..., Federation], tmp_path: Path
-) -> None:
-    net, certificate = federation(1).start(), tmp_path / "gateway.pem"
-    hospital = Hospital(net, tmp_path)
-    export, systems = hospital.export(1, "$export", BOTH), net.persist("site-1", "/v1/systems")
-    flags = ["--fhir-labels", hospital.labels, "--fhir-id-system", SERVER, "--as-of", at(2)]
-    flags += ["--ca", certificate, "--token-file", net.folder / "site-1/admin.token"]
-    with gateway(net, certificate, []) as url:
-        undated = [TAMSIN, "load", url, export / "all.ndjson", *flags]
-        failed = subprocess.run(undated, check=False, capture_output=True, text=True)
-        assert failed.returncode == 1 and "Upgrade the site" in failed.stderr
-        assert net.persist("site-1", "/v1/systems") == systems
-        assert net.persist("site-1", "/v1/status")["records"] == 0
-        subprocess.run([TAMSIN, "load", url, export, *flags], check=True)
-    assert net.persist("site-1", "/v1/status")["records"] == 2
 
 
 def test_a_refusal_of_a_retry_does_not_speak_for_the_first_try(

@@ -13,9 +13,9 @@ use http_body_util::BodyExt;
 use hyper::body::Body as _;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use tamsin_client::shapes::{BODY_BYTES_MAX, IDS_MAX, PatientIds};
+use tamsin_client::shapes::{BODY_BYTES_MAX, ExportedStays, IDS_MAX, PatientIds};
 use tamsin_node::access::Caller;
-use tamsin_records::{Batch, Format, PatientId, ROWS_MAX, Schema, parse_within};
+use tamsin_records::{Batch, Format, PatientId, ROWS_MAX, Schema, Series, parse_within};
 use utoipa::IntoParams;
 
 use crate::admission::Pass;
@@ -302,17 +302,43 @@ pub async fn table(request: Request, schema: Schema) -> Result<(Batch, Room)> {
     let format = format.ok_or(Refusal::WrongMediaType(
         "text/csv or application/vnd.apache.parquet",
     ))?;
+    let (pass, headers) = (
+        pass(request.extensions())?.clone(),
+        request.headers().clone(),
+    );
+    let upload = Upload::read(request, 1).await?;
+    parse_table(upload, format, schema, &pass, &headers).await
+}
+
+/// Reads a body of whole stays: a table, or JSON that has one with the exports that it came from.
+pub async fn whole_stays(request: Request, schema: Schema) -> Result<(Batch, Option<Series>)> {
+    if !media_type(request.headers()).is_some_and(|it| it.starts_with("application/json")) {
+        return Ok((table(request, schema).await?.0, None));
+    }
+    let (pass, headers) = (
+        pass(request.extensions())?.clone(),
+        request.headers().clone(),
+    );
+    let Object(ExportedStays { table, series }, room) = Object::from_request(request, &()).await?;
+    let bytes = table.into();
+    let (batch, _) =
+        parse_table(Upload { bytes, room }, Format::Csv, schema, &pass, &headers).await?;
+    Ok((batch, Some(series)))
+}
+
+async fn parse_table(
+    Upload { bytes, room }: Upload,
+    format: Format,
+    schema: Schema,
+    pass: &Pass,
+    headers: &HeaderMap,
+) -> Result<(Batch, Room)> {
     let weight = if format == Format::Parquet {
         PARQUET_WEIGHT
     } else {
         1
     };
-    let (pass, headers) = (
-        pass(request.extensions())?.clone(),
-        request.headers().clone(),
-    );
     let lane = &pass.lane;
-    let Upload { bytes, room } = Upload::read(request, 1).await?;
     lane.widen_towards(&room, bytes.len() * weight).await?;
     if format == Format::Parquet {
         let (bytes, columns) = (bytes.clone(), schema.columns.clone());
@@ -339,7 +365,7 @@ pub async fn table(request: Request, schema: Schema) -> Result<(Batch, Room)> {
             Err(tamsin_records::Error::TooLarge) if max_rows < ROWS_MAX => {
                 return Err(Refusal::ShortOfMemory);
             }
-            parsed => return pass.confirm(&headers).and(Ok((parsed?, room))),
+            parsed => return pass.confirm(headers).and(Ok((parsed?, room))),
         }
     }
 }

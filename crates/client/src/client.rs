@@ -12,7 +12,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tamsin_founding::{Directory, Listing, NodeRole};
 use tamsin_protocol::{Digest, Pseudonym};
-use tamsin_records::{Columns, Format, PatientId, Row, Stay};
+use tamsin_records::{Columns, Format, PatientId, Row, Series, Stay};
 
 use crate::Error;
 use crate::shapes::*;
@@ -237,18 +237,27 @@ impl Client {
         stays: &[Stay],
         options: StaysOptions,
     ) -> Result<StaysReply, Error> {
-        let mut path = format!("/v1/stays?replace={}", options.replace);
-        path.extend(options.as_of.map(|time| format!("&as_of={time}")));
-        path.extend(
-            options
-                .values_as_of
-                .map(|time| format!("&values_as_of={time}")),
-        );
+        let path = stays_path(options);
         let body = self.columns.to_csv(stays).into();
         match options.accept_implausible {
             true => self.post_plausible(&path, Format::Csv, body).await,
             false => self.post_bytes(&path, Format::Csv.media_type(), body).await,
         }
+    }
+
+    /// The same for stays that come from a `series` of exports.
+    pub async fn load_exported_stays(
+        &self,
+        stays: &[Stay],
+        series: Series,
+        options: StaysOptions,
+    ) -> Result<StaysReply, Error> {
+        let table = String::from_utf8_lossy(&self.columns.to_csv(stays)).into_owned();
+        let body = serde_json::to_vec(&ExportedStays { table, series });
+        let body = body.expect("a series is plain data").into();
+        let path = stays_path(options);
+        let path = format!("{path}&accept_implausible={}", options.accept_implausible);
+        self.post_bytes(&path, "application/json", body).await
     }
 
     /// The risk at the last of `hours`.
@@ -609,4 +618,11 @@ impl Client {
             may_have_arrived: !error.is_connect(),
         }
     }
+}
+
+fn stays_path(options: StaysOptions) -> String {
+    let mut path = format!("/v1/stays?replace={}", options.replace);
+    path.extend(options.as_of.map(|time| format!("&as_of={time}")));
+    path.extend((options.values_as_of).map(|time| format!("&values_as_of={time}")));
+    path
 }

@@ -5,10 +5,9 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use jiff::SignedDuration;
-use tamsin_records::{Day, Row, Stay};
+use jiff::{SignedDuration, Timestamp};
+use tamsin_records::{Provenance, Row, Stay};
 
-use crate::chart::label;
 use crate::download::{Download, oldest_first};
 use crate::error::ChartError;
 use crate::identity::{Doubts, Fault, Identity, LeftOut, Located, identities};
@@ -17,7 +16,8 @@ use crate::line::Line;
 use crate::mapping::Mapping;
 use crate::moment::Moment;
 use crate::naming::Naming;
-use crate::past::{Past, StayTimes, add_export, date_of_admission};
+use crate::past::{Past, add_export, date_of_admission};
+use crate::reach::{Timeline, milliseconds};
 use crate::resources::Patient;
 use crate::series::Coverage;
 use crate::server::Server;
@@ -54,14 +54,16 @@ pub enum ExportError {
 
 /// What an export held.
 pub struct Export {
-    /// One for each labelled encounter. An hour has a row for each version that the exports gave
-    /// it, oldest first, so that a site can check the stay against what it holds. A stay that never
-    /// had a value has one empty row.
+    /// One for each labelled encounter. A cell is withdrawn if one export gave it a value and a later one
+    /// took that away. A stay of which there is neither a value nor a retraction has one empty row.
     pub stays: Vec<Stay>,
-    /// For each stay, the dates of admission that the exports gave it, oldest first.
-    pub dates: Vec<Vec<Day>>,
-    /// For each stay, its times, if the manifests or logs say.
-    pub times: Vec<Option<StayTimes>>,
+    /// For each stay, what the exports say of it, by which a site checks it against what it holds.
+    pub provenance: Vec<Provenance>,
+    /// For each stay, the time as of which the exports have its results, if their manifests or logs say.
+    /// It is in milliseconds since 1970.
+    pub times_ms: Vec<Option<u64>>,
+    /// Likewise the time of each export that has one.
+    pub export_times_ms: Vec<u64>,
     /// For each stay, its line in the file of labels.
     pub label_lines: Vec<usize>,
     /// The lines of those stays for which the exports have neither a value nor a retraction.
@@ -102,13 +104,25 @@ pub fn read_export(
     mapping: &Mapping,
     naming: &Naming,
 ) -> Result<Export, ExportError> {
+    read_export_as_of(exports, labels_file, mapping, naming, None)
+}
+
+/// As [`read_export`], with the time of the exports that state none, in milliseconds since 1970.
+pub fn read_export_as_of(
+    exports: &[Vec<PathBuf>],
+    labels_file: &LabelsFile,
+    mapping: &Mapping,
+    naming: &Naming,
+    assumed_ms: Option<u64>,
+) -> Result<Export, ExportError> {
     let (labels, labels_file) = (read_labels(labels_file)?, labels_file.path.as_path());
     let mut server = Server::new(mapping, &labels);
     let mut pasts = vec![Past::default(); labels.stays.len()];
     let mut newest = (Vec::new(), LeftOut::default());
     let (mut gaps, mut begins_with_increment) = (Vec::new(), false);
     let (mut coverage, mut are_subsets) = (Coverage::default(), Vec::new());
-    let mut export_times = Vec::new();
+    let assumed = assumed_ms.and_then(|time_ms| Timestamp::from_millisecond(time_ms as i64).ok());
+    let mut timeline = Timeline::new(assumed);
     for (number, files) in oldest_first(exports)?.into_iter().enumerate() {
         let mut download = Download::default();
         for path in files {
@@ -121,8 +135,8 @@ pub fn read_export(
         }
         gaps.extend(download.gaps());
         server.date_retractions(download.as_of());
-        if download.tells_of_results() {
-            coverage.extend(number, download.request(), download.as_of());
+        for request in download.requests_for_results() {
+            coverage.extend(number, &request);
             for (&stay, admission) in &server.admissions {
                 if admission.version.export == number {
                     pasts[stay].note_export(number);
@@ -130,11 +144,11 @@ pub fn read_export(
             }
         }
         begins_with_increment |= coverage.lacks_beginning();
-        export_times.push(download.as_of());
+        timeline.push(download.requests());
         are_subsets.push(download.subsetted().is_some());
         newest = identities(&server.patients, naming);
         let sorting = Sorting::new(&server, &labels, judge(&server, &newest.0, naming));
-        add_export(&server, &labels, &sorting, &mut pasts);
+        add_export(number, &server, &labels, &sorting, &mut pasts);
     }
     gaps.extend(coverage.holes());
 
@@ -144,7 +158,7 @@ pub fn read_export(
     let (mut identities, left_out) = newest;
     // A later export that lacks a Patient may never have asked for it, and so does not make it newer.
     for identity in &mut identities {
-        let exported = export_times[server.patients[&identity.id].version.export];
+        let exported = timeline.as_of(server.patients[&identity.id].version.export);
         identity.updated = identity.updated.or(exported);
     }
     // After a full export, a deletion of what no export has is of something that never reached a site.
@@ -152,8 +166,9 @@ pub fn read_export(
     let lacks_full_export = coverage.lacks_beginning() || deletions.any(|&export| export == 0);
     let mut export = Export {
         stays: Vec::new(),
-        dates: Vec::new(),
-        times: Vec::new(),
+        provenance: Vec::new(),
+        times_ms: Vec::new(),
+        export_times_ms: timeline.times_ms(),
         label_lines: Vec::new(),
         unobserved_lines: Vec::new(),
         skipped: std::mem::take(&mut server.skipped),
@@ -182,23 +197,29 @@ pub fn read_export(
     let sorting = Sorting::new(&server, &labels, judge);
     check_observations(&server, &sorting, &mut export)?;
     let (mut headless, mut unconfirmed) = (Vec::new(), Vec::new());
-    let mut beginnings = Vec::new();
-    for (index, (stay, mut past)) in labels.stays.iter().zip(pasts).enumerate() {
+    let (mut cut, mut outlived) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+    for (index, (stay, past)) in labels.stays.iter().zip(pasts).enumerate() {
         if let Some(period) = &sorting.periods[index] {
-            beginnings.extend(past.beginning(stay.line, period.start));
-            if !past.hours.is_empty()
+            let (beginning, hours) = (past.beginning(period.start), past.last_hour());
+            if beginning.is_some_and(|beginning| coverage.lacks_beginning_of(&beginning)) {
+                cut.push(stay.line);
+            }
+            if let Some(number) = past.first_export_that_lacks_something(&server, index, &timeline)
+            {
+                outlived.entry(number).or_default().push(stay.line);
+            }
+            if hours.is_some()
                 && period
                     .start
                     .is_some_and(|start| coverage.begins_after(start))
             {
                 headless.push(stay.line);
             }
-            if !past.hours.is_empty() && !confirmed.contains(&index) {
+            if hours.is_some() && !confirmed.contains(&index) {
                 unconfirmed.push(stay.line);
             }
             export.presumed_intensive +=
                 usize::from(!period.is_shown_intensive && !period.is_unit_in_doubt);
-            let hours = past.hours.last_key_value().map(|(&hour, _)| hour);
             check_stay(&server, index, stay, period, hours, &mut export.skipped).map_err(
                 |reason| {
                     let gaps =
@@ -207,38 +228,48 @@ pub fn read_export(
                 },
             )?;
         }
-        let mut rows = past.take_rows();
-        if rows.is_empty() {
-            rows.push(Row::empty(1));
-            export.unobserved_lines.push(stay.line);
-        }
-        for row in rows.iter_mut().filter(|row| row.label.is_none()) {
-            row.label = Some(label(row.hour, past.admitted, stay.onset));
-        }
         // A deleted Encounter has no start, but a site that has lost the stay needs its date again.
         let former_date = past
-            .dates
-            .last()
-            .copied()
+            .last_date()
             .filter(|_| sorting.periods[index].is_none());
+        let as_of = past.as_of(&coverage, &timeline);
+        let (mut rows, provenance) = past.finish(stay.onset, &timeline);
+        if rows.is_empty() {
+            rows.push(Row {
+                label: Some(false),
+                ..Row::empty(1)
+            });
+            export.unobserved_lines.push(stay.line);
+        }
         export.stays.push(Stay {
             patient: stay.patient.clone(),
             encounter: stay.encounter.clone(),
             admitted: date_of_admission(&server, index).or(former_date),
             rows,
         });
-        export.times.push(past.times(&coverage, &export_times));
-        export.dates.push(past.dates);
+        export.times_ms.push(as_of.map(milliseconds));
+        export.provenance.push(provenance);
         export.label_lines.push(stay.line);
     }
     let reason = "began before the first export's _since; name the full export first";
     export
         .gaps
         .extend(gap_in_stays(labels_file, &headless, reason));
-    let cut = Vec::from_iter(coverage.cut_by_new_groups(&beginnings));
     let reason = "began before the _since of a new Group, and no earlier export has them; name that \
                   Group's full export too";
     export.gaps.extend(gap_in_stays(labels_file, &cut, reason));
+    for (number, lines) in outlived {
+        let reason = format!(
+            "have a result or an Encounter that the later export of {} lacks, although it seems to be a \
+             full one, and no export deletes it. If it is an increment that was asked for by POST, add \
+             its `?_since=TIME` to the manifest's `request`. If it is a full export, name the \
+             increments before it too, or start afresh from it alone with --fhir-replace",
+            timeline.description(number).display()
+        );
+        export
+            .gaps
+            .extend(gap_in_stays(labels_file, &lines, &reason));
+    }
     export.may_lack_results = !export.gaps.is_empty();
     let reason =
         "have no subject that names a Patient of these exports, so they may be somebody else's";

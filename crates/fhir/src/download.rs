@@ -17,7 +17,7 @@ use rayon::prelude::*;
 use serde::Deserialize;
 
 use crate::bulk::{ExportError, bad_line};
-use crate::series::{asked_until, asks_for_results, cuts_by_time, parameter};
+use crate::request::{Kind, Request};
 
 /// The types of resource without which a stay may be wrong. A Bundle lists deletions, and an
 /// OperationOutcome what the server could not export.
@@ -85,7 +85,8 @@ struct Manifest {
     #[serde(rename = "transactionTime")]
     transaction_time: Option<String>,
     request: Option<String>,
-    output: Vec<Listed>,
+    /// Some servers leave out an empty list.
+    output: Option<Vec<Listed>>,
     deleted: Option<Vec<Listed>>,
     error: Option<Vec<Listed>>,
     /// The later name of `error`.
@@ -181,8 +182,8 @@ pub(crate) fn oldest_first(exports: &[Vec<PathBuf>]) -> Result<Vec<&[PathBuf]>, 
     let mut dated = Vec::new();
     for files in exports {
         let download = Download::described_in(files)?;
-        if let Some((time, (path, ..))) = download.as_of().zip(download.stated_times().next()) {
-            dated.push((time, path.to_owned(), files.as_slice()));
+        if let Some((time, first)) = download.as_of().zip(download.requests().first()) {
+            dated.push((time, first.file.clone(), files.as_slice()));
         }
     }
     if dated.len() == exports.len() {
@@ -234,30 +235,20 @@ impl Download {
         Ok(download)
     }
 
-    /// Whether its requests differ in their `_since`, as those of a full export and its increments do.
-    pub fn is_series(&self) -> bool {
-        let since = |(_, request)| parameter(request, "_since").next();
-        BTreeSet::from_iter(self.requests().map(since)).len() > 1
-    }
-
-    /// Whether its logs say that every file arrived.
-    pub fn is_finished(&self) -> bool {
-        self.logs.values().all(|log| log.files_lacking(0) == 0)
-    }
-
-    /// Whether one request was made at two times.
-    pub fn repeats_a_request(&self) -> bool {
-        let mut times = BTreeMap::new();
-        self.stated_times()
-            .any(|(_, time, request)| *times.entry(request).or_insert(time) != time)
-    }
-
     fn read_manifest(&mut self, path: &Path) -> Result<(), ExportError> {
         let text = open_text(path).map_err(|error| ExportError::Read(path.into(), error))?;
-        let manifest = serde_json::from_reader(text).map_err(|error| {
-            let reason = format!("not the manifest of a bulk export ({error}); download it again");
-            bad_line(path, error.line().max(1), reason)
-        })?;
+        let refusal = |line: usize, fault: String| {
+            let reason = format!("not the manifest of a bulk export ({fault}); download it again");
+            bad_line(path, line.max(1), reason)
+        };
+        let manifest: Manifest = serde_json::from_reader(text)
+            .map_err(|error| refusal(error.line(), error.to_string()))?;
+        if manifest.output.is_none() && manifest.transaction_time.is_none() {
+            return Err(refusal(
+                1,
+                "it has no `output` and no `transactionTime`".into(),
+            ));
+        }
         self.manifests.push((path.into(), manifest));
         Ok(())
     }
@@ -337,84 +328,77 @@ impl Download {
         }
     }
 
-    /// Each request that a manifest or a log quotes, after that file's path.
-    fn requests(&self) -> impl Iterator<Item = (&Path, &str)> {
-        let manifests = self.manifests.iter().map(|(path, it)| (path, &it.request));
-        let logs = self.logs.iter().map(|(path, log)| (path, &log.request));
-        (manifests.chain(logs))
-            .filter_map(|(path, request)| Some((path.as_path(), request.as_deref()?)))
+    /// What each manifest and each log says was asked.
+    fn quoted(&self) -> impl Iterator<Item = Request> {
+        let manifests = self.manifests.iter();
+        let manifests = manifests.map(|(path, it)| (path, &it.request, &it.transaction_time));
+        let logs = (self.logs.iter()).map(|(path, it)| (path, &it.request, &it.transaction_time));
+        manifests.chain(logs).map(|(file, url, taken)| Request {
+            file: file.clone(),
+            url: url.clone(),
+            taken: taken.as_ref().and_then(|time| time.parse().ok()),
+        })
     }
 
-    /// Whether the export has results or their deletions, or is an increment which shows that there were none.
-    pub fn tells_of_results(&self) -> bool {
-        let has = |kind| self.found.contains_key(kind);
-        let tells = |(_, request)| {
-            asks_for_results(request)
-                && (has("Bundle") || parameter(request, "_since").next().is_some())
+    /// The requests that made the export, oldest first.
+    ///
+    /// Logs count by themselves only where no manifest is. But only a log has the parameters of a POST.
+    pub fn requests(&self) -> Vec<Request> {
+        let mut requests = Vec::from_iter(self.quoted());
+        let logs = match self.manifests.len() {
+            0 => Vec::new(),
+            count => requests.split_off(count),
         };
-        has("Observation")
-            || self.requests().any(tells)
-            || (has("Bundle") && self.request().is_none())
+        for request in requests.iter_mut().filter(|it| it.is_bare()) {
+            let is_about_it = |log: &&Request| log.taken.is_none() || log.taken == request.taken;
+            if let Some(log) = logs.iter().filter(is_about_it).find(|it| it.url.is_some()) {
+                (request.file, request.url) = (log.file.clone(), log.url.clone());
+            }
+        }
+        // A further page need not quote the request again.
+        requests.sort_by_key(|it| (it.taken, it.url.is_none(), it.url.clone()));
+        requests.dedup_by(|next, it| {
+            next.taken == it.taken && (next.url.is_none() || next.url == it.url)
+        });
+        requests
     }
 
-    /// One of the requests, which is for an increment if any is.
-    pub fn request(&self) -> Option<(&Path, &str)> {
-        self.requests()
-            .max_by_key(|(_, request)| parameter(request, "_since").next())
+    /// The requests that brought results or their deletions, or are increments which show that there were none.
+    pub fn requests_for_results(&self) -> Vec<Request> {
+        let has = |kind| self.found.contains_key(kind);
+        let (mut asking, mut others): (Vec<_>, Vec<_>) =
+            (self.requests().into_iter()).partition(|it| it.asks_for(Kind::Observation));
+        if !has("Observation") && !has("Bundle") {
+            asking.retain(|request| request.since().is_some());
+        } else if asking.is_empty() && (has("Observation") || others.is_empty()) {
+            asking.push(others.pop().unwrap_or_default());
+        }
+        asking
     }
 
     /// The first file that shows that the server has left fields out of the resources.
-    pub fn subsetted(&self) -> Option<&Path> {
-        let asked = self
-            .requests()
-            .find(|(_, request)| parameter(request, "_elements").next().is_some());
-        asked
-            .map(|(path, _)| path)
-            .or(self.tagged_as_subset.as_deref())
-    }
-
-    /// Each `transactionTime`, between its file and its request. Logs count only where no manifest is.
-    fn stated_times(&self) -> impl Iterator<Item = (&Path, &str, Option<&str>)> {
-        let manifests = self
-            .manifests
-            .iter()
-            .map(|(path, it)| (path, &it.transaction_time, &it.request));
-        let logs = self.logs.iter().filter(|_| self.manifests.is_empty());
-        let logs = logs.map(|(path, it)| (path, &it.transaction_time, &it.request));
-        (manifests.chain(logs)).filter_map(|(path, time, request)| {
-            Some((path.as_path(), time.as_deref()?, request.as_deref()))
-        })
+    pub fn subsetted(&self) -> Option<PathBuf> {
+        let asked = (self.quoted()).find(|it| it.parameter("_elements").next().is_some());
+        (asked.map(|request| request.file)).or(self.tagged_as_subset.clone())
     }
 
     /// The time up to which the manifests or logs say that the export has every change.
     pub fn as_of(&self) -> Option<Timestamp> {
-        let time_of = |(_, taken, request): (_, &str, Option<&str>)| {
-            let taken: Timestamp = taken.parse().ok()?;
-            Some(
-                request
-                    .and_then(asked_until)
-                    .map_or(taken, |until| until.min(taken)),
-            )
-        };
-        self.stated_times().filter_map(time_of).min()
-    }
-
-    /// Whether both state the very same `transactionTime` for some request, as far as they quote it.
-    pub fn shares_a_request(&self, other: &Self) -> bool {
-        let instant = |time: &str| time.parse::<Timestamp>().ok();
-        self.stated_times().any(|(_, time, request)| {
-            other.stated_times().any(|(_, its_time, its_request)| {
-                instant(time) == instant(its_time)
-                    && request.zip(its_request).is_none_or(|(a, b)| a == b)
-            })
-        })
+        self.requests().iter().filter_map(Request::as_of).min()
     }
 
     /// Each sign that the export is not whole.
     pub fn gaps(&self) -> Vec<String> {
         let mut gaps = self.gaps_by_manifest();
-        for (path, time, _) in self.stated_times() {
-            if time.parse::<Timestamp>().is_err() {
+        let manifests = self.manifests.iter();
+        let logs = self.logs.iter().filter(|_| self.manifests.is_empty());
+        let times = (manifests.map(|(path, it)| (path, &it.transaction_time)))
+            .chain(logs.map(|(path, it)| (path, &it.transaction_time)));
+        for (path, time) in times {
+            if time
+                .as_ref()
+                .is_some_and(|it| it.parse::<Timestamp>().is_err())
+            {
                 gaps.push(format!(
                     "{}: transactionTime is not a time with its zone, so the export may be outdated",
                     path.display()
@@ -428,7 +412,7 @@ impl Download {
                 path.display()
             )
         }));
-        for (path, _) in self.requests().filter(|(_, request)| cuts_by_time(request)) {
+        for Request { file: path, .. } in self.quoted().filter(Request::cuts_by_time) {
             gaps.push(format!(
                 "{} says that _typeFilter chose Observations by their time",
                 path.display()
@@ -510,15 +494,15 @@ impl Download {
             .iter()
             .flat_map(|(_, manifest)| manifest.files());
         let files = files.map(|(kind, file)| (kind, file.url.as_str(), file.count));
-        let (mut gaps, path) = (self.gaps_in_files(path, files), path.display());
-        if self
-            .manifests
-            .iter()
-            .all(|(_, manifest)| manifest.has_next_page())
-        {
-            gaps.push(format!(
-                "{path} links to a further page, which is not there"
-            ));
+        let mut gaps = self.gaps_in_files(path, files);
+        let manifests = || self.manifests.iter().map(|(_, manifest)| manifest);
+        for (path, page) in self.manifests.iter().filter(|(_, it)| it.has_next_page()) {
+            if !manifests().any(|other| other.answers_as(page) && !other.has_next_page()) {
+                gaps.push(format!(
+                    "{} links to a further page, which is not there",
+                    path.display()
+                ));
+            }
         }
         gaps
     }
@@ -527,7 +511,11 @@ impl Download {
 impl Manifest {
     /// Each file that it lists, after the type of the resources in it.
     fn files(&self) -> impl Iterator<Item = (Option<&str>, &Listed)> {
-        let output = self.output.iter().map(|file| (file.kind.as_deref(), file));
+        let output = self
+            .output
+            .iter()
+            .flatten()
+            .map(|file| (file.kind.as_deref(), file));
         let deleted = self
             .deleted
             .iter()
@@ -537,6 +525,13 @@ impl Manifest {
         output
             .chain(deleted)
             .chain(outcomes.map(|file| (Some("OperationOutcome"), file)))
+    }
+
+    /// Whether both may be pages of the answer to one request.
+    fn answers_as(&self, other: &Self) -> bool {
+        let agree = |own: &Option<String>, its: &Option<String>| own.is_none() || own == its;
+        agree(&self.request, &other.request)
+            && agree(&self.transaction_time, &other.transaction_time)
     }
 
     fn has_next_page(&self) -> bool {

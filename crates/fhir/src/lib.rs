@@ -23,6 +23,8 @@ mod outcome;
 mod past;
 mod prefetch;
 mod pressure;
+mod reach;
+mod request;
 mod resources;
 mod series;
 mod server;
@@ -35,19 +37,20 @@ mod units;
 mod version;
 mod visits;
 
-pub use bulk::{Export, ExportError, read_export};
+pub use bulk::{Export, ExportError, read_export, read_export_as_of};
 pub use chart::Chart;
 pub use download::{is_manifest, open_text};
 pub use encounter::{Encounter, Location};
 pub use error::ChartError;
-pub use folders::{describes_export, exports_among, is_log_of_whole_download};
+pub use folders::{
+    begins_with_unused_type, dates_export, describes_export, ensure_one_export, exports_among,
+};
 pub use identity::{Doubt, Doubts, Fault, Identity};
 pub use labels::LabelsFile;
 pub use mapping::{DEFAULT_MAPPING, Mapping, MappingError, Rule};
 pub use naming::{Identifier, Naming, is_common_uri};
 pub use observation::Observation;
 pub use outcome::Outcome;
-pub use past::StayTimes;
 pub use prefetch::{Caveat, ChartedStay, Prefetched};
 pub use resources::{Bundle, Patient, Resource};
 pub use skip::{Skip, Skipped};

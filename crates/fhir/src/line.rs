@@ -9,7 +9,7 @@ use crate::observation::Observation;
 use crate::resources::{Resource, Target};
 use crate::server::{FiledUnder, Observed};
 use crate::subject::Subject;
-use crate::version::Version;
+use crate::version::{SoftDeletion, Version};
 
 /// One version of one resource.
 #[allow(
@@ -20,6 +20,7 @@ pub(crate) enum Line {
     /// With the Observation's id.
     Observation(Option<String>, Observed),
     Other(Box<Resource>, Version),
+    Deleted(SoftDeletion, Version),
 }
 
 impl Line {
@@ -30,6 +31,9 @@ impl Line {
         mapping: &Mapping,
         labels: &Labels,
     ) -> Result<Self, String> {
+        if let Some(deletion) = SoftDeletion::read(text)? {
+            return Ok(Self::Deleted(deletion, version));
+        }
         Ok(
             match serde_json::from_str(text).map_err(|error| malformed(&error, text))? {
                 Resource::Observation(observation) => {

@@ -1,43 +1,40 @@
-//! What each export of a series has made of a stay.
+//! What each export of a series has said of a stay, and what that has made of it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::SystemTime;
 
 use jiff::Timestamp;
-use tamsin_records::{Day, Row};
+use tamsin_records::{Day, Provenance, Row, Statement, digest_of_values};
 
 use crate::chart::{Chart, label};
 use crate::labels::Labels;
 use crate::moment::Moment;
+use crate::reach::{Presence, Timeline};
+use crate::request::Kind;
 use crate::resources::Patient;
 use crate::series::{Beginning, Coverage};
 use crate::server::{Observed, Server};
 use crate::sorting::Sorting;
-use crate::version::Retracted;
+use crate::version::Version;
 
-/// The times that the manifests give a stay.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct StayTimes {
-    /// No result or retraction in the stay is newer than this.
-    pub newest: SystemTime,
-    /// It lacks no result from up to this time. That is earlier than `newest` if a later export
-    /// has only some of its results, or only the status of its Encounter.
-    pub whole: SystemTime,
-}
-
+/// One labelled stay, as far as the exports have been read.
 #[derive(Clone, Default)]
 pub(crate) struct Past {
-    /// Each hour's versions, oldest first.
-    pub hours: BTreeMap<u32, Vec<Row>>,
-    /// The dates of admission, oldest first.
-    pub dates: Vec<Day>,
+    /// The hours as they now are.
+    rows: Vec<Row>,
+    /// Each hour that has ever had a value, with those cells withdrawn.
+    ever: BTreeMap<u32, Row>,
+    corrected: BTreeSet<(u32, u8)>,
     /// When the first hour now begins.
-    pub admitted: Option<Timestamp>,
-    /// If any export has withdrawn the Encounter or an Observation, those of them that have an id.
-    retracted: Option<BTreeSet<Retracted>>,
+    admitted: Option<Timestamp>,
+    provenance: Provenance,
+    /// The last statement of each part. One that only repeats it is left out.
+    last_said: BTreeMap<Part, u64>,
+    /// Each Observation that was ever the stay's, by its index, with the hash of its last version.
+    observations: BTreeMap<usize, u64>,
+    /// What each export has of the stay, by its number.
+    presence: BTreeMap<usize, Presence>,
     /// Whether any export has withdrawn the Encounter.
     was_withdrawn: bool,
-    is_withdrawn: bool,
     /// The numbers of the exports that have the newest versions of its Observations.
     sources: BTreeSet<usize>,
     /// The numbers of the exports that show the Encounter as withdrawn or reinstated.
@@ -48,16 +45,45 @@ pub(crate) struct Past {
     first_result: Option<Moment>,
 }
 
+/// What an export's lines of one stay are hashed by. No part depends on the labels of other stays.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Part {
+    Patient,
+    Encounter,
+    /// The Observations that name the Encounter.
+    OwnResults,
+    /// Those that join the stay by their patient and their time.
+    OtherResults,
+}
+
+/// What the export that was read last has of one stay.
+#[derive(Default)]
+struct Said {
+    /// The sum of the hashes of each part's lines, which no order of the lines changes.
+    parts: BTreeMap<Part, u64>,
+    /// The hash of each version that retracts an Observation, or moves it away.
+    departures: BTreeSet<u64>,
+    chart: Chart,
+}
+
 impl Past {
-    /// Nothing if the stay, which is on this `line` of the labels, has no start or no result.
-    pub fn beginning(&self, line: usize, start: Option<Moment>) -> Option<Beginning> {
+    /// Nothing if the stay has no start or no result.
+    pub fn beginning(&self, start: Option<Moment>) -> Option<Beginning> {
         Some(Beginning {
-            line,
             start: start?,
             first_result: self.first_result?,
             first_export: self.first_export?,
-            exports: self.sources.clone(),
         })
+    }
+
+    /// The last hour that has ever had a value.
+    pub fn last_hour(&self) -> Option<u32> {
+        self.ever.keys().copied().next_back().filter(|&it| it > 0)
+    }
+
+    /// The last date of admission that any export gave it.
+    pub fn last_date(&self) -> Option<Day> {
+        self.provenance.dates.last().copied()
     }
 
     /// Notes that the export of results with this `number` has something of the stay.
@@ -72,61 +98,152 @@ impl Past {
         self.first_result = times.min_by_key(|time| time.order());
     }
 
-    /// `exported` has the time of each export.
-    pub fn times(&self, coverage: &Coverage, exported: &[Option<Timestamp>]) -> Option<StayTimes> {
-        let exports = self.sources.union(&self.turns);
-        let newest = exports
-            .filter_map(|&export| exported[export])
-            .fold(coverage.whole_until(&self.sources, true)?, Ord::max);
-        // A withdrawn stay has no results that could be outdated.
-        let whole = coverage
-            .whole_until(&self.sources, false)
-            .filter(|_| !self.is_withdrawn)
-            .unwrap_or(newest);
-        Some(StayTimes {
-            newest: newest.into(),
-            whole: whole.into(),
-        })
+    /// The time as of which the exports have the stay's results, if they say.
+    pub fn as_of(&self, coverage: &Coverage, timeline: &Timeline) -> Option<Timestamp> {
+        let times = self.sources.union(&self.turns);
+        let times = times.filter_map(|&export| timeline.as_of(export));
+        Some(times.fold(coverage.whole_until(&self.sources)?, Ord::max))
     }
 
-    /// Each hour's versions, and the rows that show the retractions even if the exports lack what they
-    /// take back.
-    ///
-    /// A stay without values then withdraws the hour before admission, so the site notes it as removed,
-    /// and takes values for it only from a stay that has an empty version of that hour. Every later
-    /// series with a retraction sends one.
-    pub fn take_rows(&mut self) -> Vec<Row> {
-        let mut rows = Vec::from_iter(std::mem::take(&mut self.hours).into_values().flatten());
-        if let Some(retracted) = self.retracted.take() {
-            let mut marker = Row::empty(0);
-            if rows.is_empty() {
-                marker.values[0] = Row::WITHDRAWN;
+    /// The first full export that has the stay, and lacks one of its resources which no export deletes.
+    pub fn first_export_that_lacks_something(
+        &self,
+        server: &Server,
+        index: usize,
+        timeline: &Timeline,
+    ) -> Option<usize> {
+        let known = self.observations.keys();
+        let results = Vec::from_iter(known.map(|&it| &server.observations[it].version));
+        // An Observation without an id is not superseded by its repeat.
+        let mut last_seen = BTreeMap::new();
+        for version in results.iter().filter(|it| !it.is_withdrawn) {
+            let export = last_seen.entry(version.text).or_insert(version.export);
+            *export = version.export.max(*export);
+        }
+        let encounter = server.admissions.get(&index).map(|it| &it.version);
+        let encounter = encounter.filter(|it| !it.is_withdrawn)?;
+        let had_results = |export: &usize| self.sources.contains(export);
+        let results = last_seen.into_values().filter(had_results);
+        let last_had = results.map(|export| (Kind::Observation, export));
+        BTreeSet::from_iter(last_had.chain([(Kind::Encounter, encounter.export)]))
+            .into_iter()
+            .filter_map(|(kind, export)| timeline.full_export_after(export, kind, &self.presence))
+            .min()
+    }
+
+    /// The stay's labelled rows, in which each value that an export has taken back is withdrawn, and where
+    /// they came from. There are no rows if the exports have neither a value nor a retraction.
+    pub fn finish(
+        mut self,
+        onset: Option<Timestamp>,
+        timeline: &Timeline,
+    ) -> (Vec<Row>, Provenance) {
+        for row in &self.rows {
+            let cells = &mut self.ever.entry(row.hour).or_insert(*row).values;
+            for (cell, value) in cells.iter_mut().zip(row.values) {
+                if value.is_finite() {
+                    *cell = value;
+                }
             }
-            rows.insert(0, marker);
-            rows.extend(retracted.into_iter().map(Retracted::row));
         }
-        rows
+        let labelled = self.ever.into_values().map(|row| Row {
+            label: Some(label(row.hour, self.admitted, onset)),
+            ..row
+        });
+        let provenance = Provenance {
+            reaches: timeline.reaches(&self.presence),
+            first_ms: timeline.first_ms(&self.presence),
+            corrected: self.corrected.into_iter().collect(),
+            onset_ms: onset.map(Timestamp::as_millisecond),
+            ..self.provenance
+        };
+        (labelled.collect(), provenance)
     }
 
-    /// Takes the hours as they now are. A version keeps the label that `onset` last gave it, which shows
-    /// a site that a label has moved only because the stay's start has.
-    fn add_versions(&mut self, rows: Vec<Row>, onset: Option<Timestamp>) {
-        let mut present = BTreeMap::new();
-        for row in rows {
-            self.hours.entry(row.hour).or_default();
-            present.insert(row.hour, row);
+    /// Takes the hours as they now are, and says whether that changes or removes a value.
+    fn set_rows(&mut self, rows: Vec<Row>) -> bool {
+        let mut revises = false;
+        for old in &self.rows {
+            let new = rows.binary_search_by_key(&old.hour, |row| row.hour);
+            let new = new.map_or(Row::empty(old.hour), |place| rows[place]);
+            for (column, (old_value, value)) in (0..).zip(old.values.into_iter().zip(new.values)) {
+                if old_value.is_finite() && old_value.to_bits() != value.to_bits() {
+                    self.corrected.insert((old.hour, column));
+                    revises = true;
+                }
+            }
         }
-        for (hour, versions) in &mut self.hours {
-            let mut row = present.remove(hour).unwrap_or(Row::empty(*hour));
-            row.label = Some(label(*hour, self.admitted, onset));
-            versions.pop_if(|last| {
-                Row {
-                    label: row.label,
-                    ..*last
-                } == row
+        for row in &rows {
+            let ever = self.ever.entry(row.hour).or_insert(Row::empty(row.hour));
+            for (cell, value) in ever.values.iter_mut().zip(row.values) {
+                if value.is_finite() {
+                    *cell = Row::WITHDRAWN;
+                }
+            }
+        }
+        self.rows = rows;
+        revises
+    }
+
+    /// Takes what export `number` has `said`, after which the stay has these `rows` and this `date`.
+    fn advance(&mut self, number: usize, said: &Said, rows: Vec<Row>, date: Option<Day>) {
+        let (state, mut revises) = (digest_of_values(&rows), false);
+        let is_changed = rows != self.rows;
+        if is_changed {
+            revises = self.set_rows(rows);
+            self.provenance.states.push(state);
+        }
+        if let Some(date) = date.filter(|&date| self.last_date() != Some(date)) {
+            revises |= self.last_date().is_some();
+            self.provenance.dates.push(date);
+        }
+        let mut presence = Presence::default();
+        let statements = &mut self.provenance.statements;
+        let before = statements.len();
+        for (&part, &digest) in &said.parts {
+            let is_repeat = self.last_said.insert(part, digest) == Some(digest);
+            let is_result = part >= Part::OwnResults;
+            presence.kinds.insert(match part {
+                Part::Patient => Kind::Patient,
+                Part::Encounter => Kind::Encounter,
+                Part::OwnResults | Part::OtherResults => Kind::Observation,
             });
-            versions.push(row);
+            presence.repeats_a_resource |= is_repeat && !is_result;
+            let revises = revises || (part == Part::Encounter && self.was_withdrawn);
+            statements.extend((!is_repeat).then_some(Statement { digest, revises }));
         }
+        for &digest in &said.departures {
+            presence.kinds.insert(Kind::Observation);
+            self.last_said.retain(|&part, _| part < Part::OwnResults);
+            statements.push(Statement {
+                digest,
+                revises: true,
+            });
+        }
+        // A Location or another Encounter has changed the stay.
+        if is_changed && statements.len() == before {
+            presence.kinds.insert(Kind::Encounter);
+            statements.push(Statement {
+                digest: state,
+                revises,
+            });
+        }
+        if !presence.kinds.is_empty() {
+            self.presence.insert(number, presence);
+        }
+        // A site notes a stay as removed by its hours, so one that has none withdraws the hour before admission.
+        if self.ever.is_empty() && (self.was_withdrawn || !said.departures.is_empty()) {
+            let mut before_admission = Row::empty(0);
+            before_admission.values[0] = Row::WITHDRAWN;
+            self.ever.insert(0, before_admission);
+        }
+    }
+}
+
+impl Said {
+    fn add(&mut self, part: Part, version: &Version) {
+        let sum = self.parts.entry(part).or_default();
+        *sum = sum.wrapping_add(version.text);
     }
 }
 
@@ -136,63 +253,67 @@ pub(crate) fn date_of_admission(server: &Server, stay: usize) -> Option<Day> {
     Day::of_admission(start.day).ok()
 }
 
-/// Adds to `pasts` all that the export which was read last has changed.
+/// Adds to `pasts` all that export `number`, which was read last, has said.
 pub(crate) fn add_export<'a>(
+    number: usize,
     server: &'a Server,
     labels: &Labels,
     sorting: &Sorting<'a>,
     pasts: &mut [Past],
 ) {
-    let mut charts = Vec::from_iter(pasts.iter().map(|_| Chart::default()));
+    let mut all_said = Vec::from_iter(pasts.iter().map(|_| Said::default()));
     pasts.iter_mut().for_each(|past| past.sources.clear());
     for (index, observed) in server.observations.iter().enumerate() {
-        for stay in sorting.stays_of(observed) {
-            charts[stay].extend(&observed.readings);
+        let (version, own) = (&observed.version, observed.stay());
+        let mut has_joined = |stay: usize, part| {
+            let known = &mut pasts[stay].observations;
+            if version.is_withdrawn {
+                known.entry(index).or_default();
+            } else if known.insert(index, version.text).is_none() || version.export == number {
+                all_said[stay].add(part, version);
+            }
+        };
+        own.into_iter()
+            .for_each(|stay| has_joined(stay, Part::OwnResults));
+        let stays = Vec::from_iter(sorting.stays_of(observed));
+        for &stay in stays.iter().filter(|&&stay| Some(stay) != own) {
+            has_joined(stay, Part::OtherResults);
+        }
+        for stay in stays {
+            all_said[stay].chart.extend(&observed.readings);
             pasts[stay].note_result(observed);
         }
-        // A stay keeps these even if a later export moves its end, since a site may demand them.
-        let retraction = server.retracted.get(&index);
-        if retraction.is_some() || observed.version.is_withdrawn {
-            for stay in observed
-                .stay()
-                .into_iter()
-                .chain(sorting.stays_of(observed))
-            {
-                pasts[stay].sources.insert(observed.version.export);
-                pasts[stay]
-                    .retracted
-                    .get_or_insert_default()
-                    .extend(retraction);
-            }
-        }
     }
-    for (index, (chart, past)) in charts.into_iter().zip(pasts).enumerate() {
-        let (stay, mut rows) = (&labels.stays[index], Vec::new());
-        past.admitted = None;
-        match &sorting.periods[index] {
-            Some(period) if period.start.is_some() => {
-                past.admitted = chart.admitted(period);
-                let (located, nobody) = (
-                    server.patients.get(stay.patient.expose()),
-                    Patient::default(),
-                );
-                let person = located.map_or(&nobody, |located| &located.patient);
-                rows = chart.into_rows(past.admitted, person);
+    for (index, (mut said, past)) in all_said.into_iter().zip(pasts).enumerate() {
+        for (&known, text) in &mut past.observations {
+            let version = &server.observations[known].version;
+            past.sources
+                .extend(version.is_withdrawn.then_some(version.export));
+            if std::mem::replace(text, version.text) != version.text {
+                said.departures.insert(version.text);
             }
-            None if !past.was_withdrawn => {
-                let id = format!("Encounter/{}", stay.encounter.as_str());
-                let retraction = Retracted::new(&id, !past.hours.is_empty());
-                past.retracted.get_or_insert_default().insert(retraction);
-                past.was_withdrawn = true;
-            }
-            _ => {}
         }
-        past.add_versions(rows, stay.onset);
-        let date = date_of_admission(server, index).filter(|day| past.dates.last() != Some(day));
-        past.dates.extend(date);
-        past.is_withdrawn = sorting.periods[index].is_none();
-        let admission = server.admissions.get(&index).filter(|_| past.was_withdrawn);
-        past.turns
-            .extend(admission.map(|admission| admission.version.export));
+        let located = server.patients.get(labels.stays[index].patient.expose());
+        let admission = server.admissions.get(&index).map(|it| &it.version);
+        let versions = [
+            (Part::Patient, located.map(|it| &it.version)),
+            (Part::Encounter, admission),
+        ];
+        for (part, version) in versions {
+            if let Some(version) = version.filter(|version| version.export == number) {
+                said.add(part, version);
+            }
+        }
+        let (chart, period) = (std::mem::take(&mut said.chart), &sorting.periods[index]);
+        past.was_withdrawn |= period.is_none();
+        let turn = admission.filter(|_| past.was_withdrawn);
+        past.turns.extend(turn.map(|version| version.export));
+        let period = period.as_ref().filter(|period| period.start.is_some());
+        past.admitted = period.and_then(|period| chart.admitted(period));
+        let nobody = Patient::default();
+        let person = located.map_or(&nobody, |located| &located.patient);
+        let rows = period.map(|_| chart.into_rows(past.admitted, person));
+        let date = date_of_admission(server, index);
+        past.advance(number, &said, rows.unwrap_or_default(), date);
     }
 }

@@ -1,84 +1,22 @@
 //! What the manifests and logs of a series of exports say that it covers, by the requests that they quote.
 
 use std::collections::{BTreeSet, HashMap};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use jiff::tz::TimeZone;
 use jiff::{SignedDuration, Timestamp};
-use percent_encoding::percent_decode_str;
 
 use crate::moment::Moment;
+use crate::request::{Kind, Request, Selection, TICK, moment};
 
-/// Servers count milliseconds, so no change lies between an export's last one and the next.
-const TICK: SignedDuration = SignedDuration::from_millis(1);
-
-/// An Encounter that is entered this soon after its start may well have had no result meanwhile.
-const REGISTRATION: SignedDuration = SignedDuration::from_hours(1);
-
-/// The values of the parameter `name` in the URL of a request for an export.
-pub(crate) fn parameter<'a>(request: &'a str, name: &'a str) -> impl Iterator<Item = String> {
-    let query = request.split_once('?').unwrap_or_default().1;
-    let pairs = query.split('&').filter_map(|pair| pair.split_once('='));
-    let values = pairs.filter(move |(given, _)| *given == name);
-    values.map(|(_, value)| percent_decode_str(value).decode_utf8_lossy().into_owned())
-}
-
-/// Whether a request has Observations among its types, as one does that names none.
-pub(crate) fn asks_for_results(request: &str) -> bool {
-    let mut lists = parameter(request, "_type").peekable();
-    lists.peek().is_none()
-        || lists.any(|list| list.split([',', ' ', '+']).any(|it| it == "Observation"))
-}
-
-/// Whether a request asks for only the Observations of some period, which may cut through a stay.
-pub(crate) fn cuts_by_time(request: &str) -> bool {
-    let cuts = |search: &str| {
-        let has = |name| parameter(search, name).next().is_some();
-        search.starts_with("Observation?") && (has("date") || has("_lastUpdated"))
-    };
-    parameter(request, "_typeFilter").any(|filter| cuts(&filter) || filter.split(',').any(cuts))
-}
-
-/// How a request chooses its Observations, apart from their time: by its Group, its patients and its filters.
-/// Each lists alternatives, and is empty if it leaves nothing out.
-#[derive(Clone, Default, PartialEq)]
-struct Selection([BTreeSet<String>; 3]);
-
-impl Selection {
-    fn of(request: &str) -> Self {
-        let path = request.split('?').next().unwrap_or_default();
-        let group = path.rfind("Group/").map(|start| path[start..].to_owned());
-        let filters = parameter(request, "_typeFilter").filter(|it| it.contains("Observation?"));
-        let patients = parameter(request, "patient").collect();
-        Self([group.into_iter().collect(), patients, filters.collect()])
-    }
-
-    fn is_empty(&self) -> bool {
-        self.0.iter().all(BTreeSet::is_empty)
-    }
-
-    /// Whether it is known to choose every Observation that `other` does.
-    fn includes(&self, other: &Self) -> bool {
-        std::iter::zip(&self.0, &other.0)
-            .all(|(own, other)| own.is_empty() || (!other.is_empty() && other.is_subset(own)))
-    }
-}
-
-/// The time after which a request leaves all changes out, if it has one. Some servers call that `_till`.
-pub(crate) fn asked_until(request: &str) -> Option<Timestamp> {
-    let mut values = parameter(request, "_until").chain(parameter(request, "_till"));
-    let until = moment(&values.next()?)?;
-    let start_of_day = || Some(until.day.to_zoned(TimeZone::UTC).ok()?.timestamp());
-    until.instant.or_else(start_of_day)
-}
+const HOUR: SignedDuration = SignedDuration::from_hours(1);
 
 /// What the exports so far have of a server's results. An export continues only those that chose
 /// their Observations as it does.
 #[derive(Default)]
 pub(crate) struct Coverage {
     strands: Vec<Strand>,
-    /// For each export of results, by its number, an index into `strands`.
-    strand_of: HashMap<usize, usize>,
+    /// For each export of results, by its number, an index into `strands` for each of its requests.
+    strands_of: HashMap<usize, BTreeSet<usize>>,
     /// The `_since` of the first export, unless a full export has followed it.
     from: Option<String>,
 }
@@ -97,14 +35,10 @@ struct Strand {
 
 /// How a labelled stay with results begins, and where the series has it.
 pub(crate) struct Beginning {
-    /// Its line in the file of labels.
-    pub line: usize,
     pub start: Moment,
     pub first_result: Moment,
     /// The number of the first export of results that has its Encounter or a result.
     pub first_export: usize,
-    /// The numbers of the exports that have its results.
-    pub exports: BTreeSet<usize>,
 }
 
 /// A stretch of time whose changes no export has.
@@ -116,19 +50,12 @@ struct Hole {
 }
 
 impl Coverage {
-    /// Takes the next export of results, which has this `number`, is of the time `as_of`, and may have
-    /// a manifest that quotes its `request`.
-    pub fn extend(
-        &mut self,
-        number: usize,
-        request: Option<(&Path, &str)>,
-        as_of: Option<Timestamp>,
-    ) {
+    /// Takes the next request for results, which is one of the export with this `number`.
+    pub fn extend(&mut self, number: usize, request: &Request) {
         let first = self.strands.first().map(|it| it.selection.clone());
-        let stated = request.map(|(_, request)| Selection::of(request));
+        let stated = (request.url.is_some()).then(|| request.selection(Kind::Observation));
         let selection = stated.or(first.clone()).unwrap_or_default();
-        let since = request.and_then(|(_, request)| parameter(request, "_since").next());
-        let is_full = request.is_some() && since.is_none();
+        let (since, is_full) = (request.since(), request.seems_full());
         if first.is_none_or(|first| is_full && (selection.is_empty() || selection == first)) {
             self.from.clone_from(&since);
         }
@@ -160,12 +87,12 @@ impl Coverage {
                 holes: Vec::new(),
             });
         }
-        self.strand_of.insert(number, index);
+        self.strands_of.entry(number).or_default().insert(index);
 
         let strand = &mut self.strands[index];
-        strand.until = as_of;
-        if let Some(((file, _), end)) = request.zip(since.as_deref().and_then(moment)) {
-            let shown_by = file.into();
+        strand.until = request.as_of();
+        if let Some(end) = since.as_deref().and_then(moment) {
+            let shown_by = request.file.clone();
             strand.holes.extend(until.map(|until| Hole {
                 start: until.into(),
                 end,
@@ -187,53 +114,33 @@ impl Coverage {
         })
     }
 
-    /// The time up to which the series has every change to a stay whose results are from these
-    /// `exports`. Any selection could have had the results of a stay that has none.
-    ///
-    /// A Group may get a new id each night, but another selection may also lack changes to the stay. So its
-    /// increments count only `across_selections`, unless it is known to include the one that it continues.
-    pub fn whole_until(
-        &self,
-        exports: &BTreeSet<usize>,
-        across_selections: bool,
-    ) -> Option<Timestamp> {
+    /// The time of the last export that continues these `exports`, which have a stay's results. Any
+    /// selection could have had the results of a stay that has none.
+    pub fn whole_until(&self, exports: &BTreeSet<usize>) -> Option<Timestamp> {
         let mut ends = Vec::from_iter(self.strands.iter().map(|it| it.until));
         for (index, strand) in self.strands.iter().enumerate().rev() {
-            if let Some(parent) = strand.parent
-                && (across_selections || strand.selection.includes(&self.strands[parent].selection))
-            {
+            if let Some(parent) = strand.parent {
                 ends[parent] = ends[parent].max(ends[index]);
             }
         }
-        let own = exports.iter().filter_map(|it| self.strand_of.get(it));
-        let own = own.map(|&index| ends[index]).min();
+        let own = exports.iter().filter_map(|it| self.strands_of.get(it));
+        let own = own.flatten().map(|&index| ends[index]).min();
         own.or_else(|| ends.into_iter().min())?
     }
 
-    /// The lines of the `stays` that lack their first hours because a new Group has no full export.
+    /// Whether a stay lacks its first hours because a new Group or filter has no full export.
     ///
-    /// Some servers give a Group a new id each night, so only the stays that were under way at its `_since`
-    /// show whether it is another unit. It is, if more of them lack their beginning than continue an earlier export.
-    pub fn cut_by_new_groups(&self, stays: &[Beginning]) -> BTreeSet<usize> {
-        let mut lines = BTreeSet::new();
-        for (index, strand) in self.strands.iter().enumerate() {
-            let Some(since) = strand.unproven_since else {
-                continue;
-            };
-            let is_own = |export: &usize| self.strand_of.get(export) == Some(&index);
-            let under_way = stays
-                .iter()
-                .filter(|stay| stay.start.precedes(since) && stay.exports.iter().any(is_own));
-            let (mut new, continued): (Vec<_>, Vec<_>) =
-                under_way.partition(|stay| is_own(&stay.first_export));
-            new.retain(|stay| {
-                since.since(stay.start) >= REGISTRATION && !stay.first_result.precedes(since)
-            });
-            if new.len() > continued.len() {
-                lines.extend(new.iter().map(|stay| stay.line));
-            }
-        }
-        lines
+    /// Some servers give a Group a new id each night, so its first increment may continue any export. It
+    /// covers a stay that an earlier export has, and one of which it has the first hour itself.
+    pub fn lacks_beginning_of(&self, stay: &Beginning) -> bool {
+        let first = self
+            .strands_of
+            .get(&stay.first_export)
+            .into_iter()
+            .flatten();
+        let mut sinces = first.filter_map(|&index| self.strands[index].unproven_since);
+        stay.first_result.since(stay.start) >= HOUR
+            && sinces.any(|since| since.since(stay.start) >= HOUR)
     }
 
     /// Whether the series is known to lack the full export.
@@ -251,9 +158,4 @@ impl Coverage {
             .as_ref()
             .is_some_and(|from| !moment(from).is_some_and(is_covered))
     }
-}
-
-/// A server may quote the `+` of a time zone as a space.
-fn moment(since: &str) -> Option<Moment> {
-    Moment::parse(&since.replace(' ', "+"))
 }

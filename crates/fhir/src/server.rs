@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use jiff::Timestamp;
+use tamsin_records::digest_of;
 
 use crate::chart::Readings;
 use crate::download::Taken;
@@ -16,10 +17,11 @@ use crate::line::Line;
 use crate::malformed::malformed;
 use crate::mapping::Mapping;
 use crate::moment::Moment;
+use crate::request::Kind;
 use crate::resources::{Patient, Resource, is_resource_id, printable, refuse_modifiers};
 use crate::skip::{Skip, Skipped};
 use crate::subject::Subject;
-use crate::version::{Deletions, Envelope, Retracted, Version};
+use crate::version::{Deletions, Envelope, Version};
 use crate::visits::NamedEncounter;
 
 /// The newest version of a labelled Encounter.
@@ -102,8 +104,6 @@ pub(crate) struct Server<'a> {
     pub observations: Vec<Observed>,
     /// For each Observation's id, an index into `observations`.
     observation_ids: HashMap<String, usize>,
-    /// The Observations of which any version is withdrawn, by index into `observations`.
-    pub retracted: HashMap<usize, Retracted>,
     /// The ids of the deleted Observations of which no export has a version, each with its export.
     pub unseen_deletions: HashMap<String, usize>,
     pub skipped: Skipped,
@@ -120,7 +120,6 @@ impl<'a> Server<'a> {
             visits: BTreeMap::new(),
             observations: Vec::new(),
             observation_ids: HashMap::new(),
-            retracted: HashMap::new(),
             unseen_deletions: HashMap::new(),
             skipped: Skipped::new(),
         }
@@ -142,6 +141,16 @@ impl<'a> Server<'a> {
                 });
             }
             Line::Other(resource, version) => (*resource, version),
+            Line::Deleted(deletion, mut version) => {
+                version.updated = deletion.updated();
+                let kinds = [Kind::Patient, Kind::Encounter, Kind::Observation].map(Kind::name);
+                self.delete_one(&deletion.resource_type, deletion.id, version)?;
+                return Ok(Taken {
+                    kind: kinds.into_iter().find(|&it| it == deletion.resource_type),
+                    reports_loss: false,
+                    is_subset: false,
+                });
+            }
         };
         let envelope: Envelope =
             serde_json::from_str(text).map_err(|error| malformed(&error, text))?;
@@ -292,13 +301,6 @@ impl<'a> Server<'a> {
             .as_ref()
             .and_then(|id| self.observation_ids.get(id))
             .copied();
-        if let Some(id) = id.as_ref().filter(|_| is_withdrawn) {
-            let is_of_earlier_export =
-                |index: usize| self.observations[index].version.export < observed.version.export;
-            let retracted = Retracted::new(id, known.is_some_and(is_of_earlier_export));
-            let index = known.unwrap_or(self.observations.len());
-            self.retracted.entry(index).or_insert(retracted);
-        }
         let Some(index) = known else {
             if is_withdrawn && id.is_none() {
                 self.skip(Skip::RetractionWithoutId);
@@ -332,32 +334,37 @@ impl<'a> Server<'a> {
             "a Bundle may only list deletions, each a DELETE of TYPE/ID; give every other resource \
              a line of its own",
         )?;
-        // The Bundle's own time says nothing of when each resource was deleted.
-        let deleted = Version {
-            updated: None,
-            is_withdrawn: true,
-            ..version.clone()
-        };
         for (kind, id) in deletions {
-            let version = deleted.clone();
-            match kind.as_str() {
-                "Observation" => {
-                    if !self.observation_ids.contains_key(&id) {
-                        self.unseen_deletions.insert(id.clone(), version.export);
-                    }
-                    self.keep(Some(id), Observed::unread(version))?;
+            // The Bundle's own time says nothing of when each resource was deleted.
+            let version = Version {
+                updated: None,
+                ..version.clone()
+            };
+            self.delete_one(&kind, id, version)?;
+        }
+        Ok(())
+    }
+
+    fn delete_one(&mut self, kind: &str, id: String, mut version: Version) -> Result<(), String> {
+        version.is_withdrawn = true;
+        version.text = digest_of(format!("{kind}/{id}").as_bytes());
+        match kind {
+            "Observation" => {
+                if !self.observation_ids.contains_key(&id) {
+                    self.unseen_deletions.insert(id.clone(), version.export);
                 }
-                "Encounter" => {
-                    let encounter = Box::default();
-                    self.admit(Some(&id), Admission { version, encounter })?;
-                }
-                "Patient" => {
-                    self.skip(Skip::DeletedPatient);
-                    // A deletion is a version without identifiers or links, so it drops them all.
-                    self.register(id, Patient::default(), version)?;
-                }
-                _ => self.skip(Skip::Unused(printable(&kind))),
+                self.keep(Some(id), Observed::unread(version))?;
             }
+            "Encounter" => {
+                let encounter = Box::default();
+                self.admit(Some(&id), Admission { version, encounter })?;
+            }
+            "Patient" => {
+                self.skip(Skip::DeletedPatient);
+                // A deletion is a version without identifiers or links, so it drops them all.
+                self.register(id, Patient::default(), version)?;
+            }
+            _ => self.skip(Skip::Unused(printable(kind))),
         }
         Ok(())
     }

@@ -1,14 +1,13 @@
 //! Which of two versions of a resource counts.
 
-use std::hash::{DefaultHasher, Hash, Hasher};
 use std::path::Path;
 use std::sync::Arc;
 
 use jiff::Timestamp;
 use serde::Deserialize;
-use tamsin_records::Row;
+use tamsin_records::digest_of;
 
-use crate::resources::{Meta, is_withdrawn};
+use crate::resources::{Meta, is_withdrawn, printable};
 
 /// Where one version of a resource was read, and what is known of its age.
 #[derive(Clone)]
@@ -23,14 +22,12 @@ pub(crate) struct Version {
     pub is_withdrawn: bool,
     /// The server says that it has left fields out.
     pub is_subset: bool,
-    /// A hash of its line.
+    /// A hash of its line, or of the id of what it deletes. Sites store what is made of it.
     pub text: u64,
 }
 
 impl Version {
     pub fn new(path: &Arc<Path>, line: usize, export: usize, text: &str) -> Self {
-        let mut hasher = DefaultHasher::new();
-        text.trim().hash(&mut hasher);
         Self {
             path: Arc::clone(path),
             line,
@@ -38,7 +35,7 @@ impl Version {
             updated: None,
             is_withdrawn: false,
             is_subset: false,
-            text: hasher.finish(),
+            text: digest_of(text.trim().as_bytes()),
         }
     }
 
@@ -53,7 +50,7 @@ impl Version {
         age(self).supersedes(age(earlier)).or(is_repeat).ok_or_else(|| {
             format!(
                 "{}, line {} has another version of this resource, and meta.lastUpdated does not \
-                 say which is newer; name each export by itself, oldest first",
+                 say which is newer; give each export a folder of its own",
                 earlier.path.display(),
                 earlier.line
             )
@@ -79,36 +76,6 @@ impl Age {
             _ if self.is_withdrawn || earlier.is_withdrawn => Some(self.is_withdrawn),
             _ => None,
         }
-    }
-}
-
-/// An Observation or Encounter that some export withdraws.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Retracted {
-    /// A hash of its id. Sites store it, so it must be the same in every release.
-    number: u32,
-    /// Whether an earlier export has it in force, so that the stay's versions show its removal.
-    was_in_force: bool,
-}
-
-impl Retracted {
-    pub fn new(id: &str, was_in_force: bool) -> Self {
-        let hash = blake3::hash(id.as_bytes());
-        let number = u32::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index]));
-        Self {
-            number: number | Row::FIRST_RETRACTION,
-            was_in_force,
-        }
-    }
-
-    /// The row by which a stay shows that it knows of this retraction. If the exports lack the value,
-    /// the row also has the site take no value from a stay that does not know of it.
-    pub fn row(self) -> Row {
-        let mut row = Row::empty(self.number);
-        if !self.was_in_force {
-            row.values[0] = Row::WITHDRAWN;
-        }
-        row
     }
 }
 
@@ -165,5 +132,66 @@ impl Deletions {
         };
         let bundle: Self = serde_json::from_str(text).ok()?;
         bundle.entry.into_iter().map(deleted).collect()
+    }
+}
+
+/// A resource of which a server exports only that it is deleted, with a mark in its `meta`.
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub(crate) struct SoftDeletion {
+    pub resource_type: String,
+    pub id: String,
+    meta: serde_json::Value,
+}
+
+impl SoftDeletion {
+    /// Nothing if the line is no such resource. A mark that speaks of deletion in another way is refused.
+    pub fn read(text: &str) -> Result<Option<Self>, String> {
+        if !text.contains("elet") && !text.contains("ELET") {
+            return Ok(None);
+        }
+        let Ok(resource) = serde_json::from_str::<Self>(text) else {
+            return Ok(None);
+        };
+        let is_used = ["Patient", "Encounter", "Observation"].contains(&&*resource.resource_type);
+        let mut is_deleted = false;
+        for (name, value) in resource.marks().filter(|_| is_used) {
+            let value = value.to_lowercase();
+            match value.as_str() {
+                "true" | "deleted" | "soft-deleted" | "hard-deleted" => is_deleted = true,
+                "false" | "null" => {}
+                _ => {
+                    return Err(format!(
+                        "meta has {}, which may say that this resource is deleted, in a form that is \
+                         not read; list each deletion in a Bundle of DELETE requests instead",
+                        printable(name)
+                    ));
+                }
+            }
+        }
+        Ok(is_deleted.then_some(resource))
+    }
+
+    /// The name and the value of each field, extension and tag of `meta` that speaks of deletion.
+    fn marks(&self) -> impl Iterator<Item = (&str, String)> {
+        let plain =
+            |value: &serde_json::Value| value.as_str().map_or(value.to_string(), Into::into);
+        let listed = |name| self.meta[name].as_array().into_iter().flatten();
+        let fields = self.meta.as_object().into_iter().flatten();
+        let fields = fields.map(move |(name, value)| (name.as_str(), plain(value)));
+        let extensions = listed("extension").filter_map(move |extension| {
+            let mut fields = extension.as_object()?.iter();
+            let value = fields.find(|(name, _)| name.starts_with("value"));
+            let value = value.map_or(String::new(), |(_, value)| plain(value));
+            Some((extension["url"].as_str()?, value))
+        });
+        let tags = listed("tag").filter_map(|tag| tag["code"].as_str());
+        let marks = (fields.chain(extensions)).chain(tags.map(|code| (code, code.to_owned())));
+        marks.filter(|(name, _)| name.to_lowercase().contains("delet"))
+    }
+
+    /// When it was deleted, if the server says.
+    pub fn updated(&self) -> Option<Timestamp> {
+        self.meta["lastUpdated"].as_str()?.parse().ok()
     }
 }

@@ -22,6 +22,7 @@ mod numbers;
 mod panics;
 mod parquet;
 mod partition;
+mod provenance;
 mod question;
 mod record;
 mod schema;
@@ -45,6 +46,7 @@ pub use self::listing::{Listing, stem, unused_partitions};
 pub use self::panics::{contain_panic, contain_panics_of_this_thread, panic_is_contained};
 pub use self::parquet::{ParquetWriter, rehearse_parquet};
 use self::partition::Given;
+pub use self::provenance::{Provenance, Reach, Series, Statement, digest_of, digest_of_values};
 pub use self::question::{Question, parse_question, to_question};
 pub use self::record::{
     MEASUREMENT_COUNT, MEASUREMENTS, PatientId, Record, Row, Stay, is_invisible, is_padded,

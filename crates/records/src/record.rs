@@ -58,19 +58,6 @@ impl Row {
     /// Stands for a value that its source has taken back, in a load of whole stays.
     pub const WITHDRAWN: f32 = f32::NEG_INFINITY;
 
-    /// In a load of whole stays, a row without values whose hour is this or more stands for something
-    /// that the source has retracted. The rest of its hour tells it from other retractions.
-    pub const FIRST_RETRACTION: u32 = 1 << 31;
-
-    /// Likewise, an earlier row without values whose hour is this or more stands for a date of admission
-    /// that the source has had. The rest of its hour has the date's place in the series, and its day.
-    const FIRST_DATE: u32 = 1 << 30;
-
-    /// Whether it [stands for a retraction](Self::FIRST_RETRACTION).
-    pub fn is_retraction(&self) -> bool {
-        self.hour >= Self::FIRST_RETRACTION && !self.has_values()
-    }
-
     /// Whether it has any value that could be stored.
     pub fn has_values(&self) -> bool {
         self.values.iter().any(|value| value.is_finite())
@@ -154,26 +141,6 @@ impl Stay {
                 value == Row::WITHDRAWN || (value.is_finite() && !last.is_finite())
             })
         })
-    }
-
-    /// Has a whole stay show every date of admission that its source has had, oldest first.
-    pub fn show_dates(&mut self, days: &[Day]) {
-        let places = (Row::FIRST_DATE..Row::FIRST_RETRACTION).step_by(1 << u16::BITS);
-        let rows = places.zip(days).map(|(place, day)| Row {
-            label: Some(false),
-            ..Row::empty(place + u32::from(day.number()))
-        });
-        let end = self.rows.partition_point(|row| row.hour < Row::FIRST_DATE);
-        self.rows.splice(end..end, rows);
-    }
-
-    /// The inverse of [`Self::show_dates`].
-    pub fn dates_shown(&self) -> Vec<Day> {
-        let hours = Row::FIRST_DATE..Row::FIRST_RETRACTION;
-        let rows = self.rows.iter();
-        rows.filter(|row| hours.contains(&row.hour) && !row.has_values())
-            .map(|row| Day::from_number(row.hour as u16))
-            .collect()
     }
 
     /// Its rows, each under its key.

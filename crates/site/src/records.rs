@@ -7,7 +7,7 @@ use std::time::Duration;
 use tamsin_protocol::hub::CALL_PATIENTS_MAX;
 use tamsin_protocol::site::{ClientRequest, Outcome};
 use tamsin_protocol::{Answer, Pseudonym, Query};
-use tamsin_records::{Batch, PATIENT_RECORDS_MAX, PatientId, Row, Stay};
+use tamsin_records::{Batch, PATIENT_RECORDS_MAX, PatientId, Row, Series, Stay};
 use tamsin_unlearn::{AsOf, Engine, LoadMode, Patient, Scrub, StayRefusal, StoredLoad};
 
 use crate::arriving::Arrival;
@@ -176,6 +176,7 @@ impl Site {
         &self,
         mut batch: Batch,
         pseudonyms: Vec<Pseudonym>,
+        mut series: Option<Series>,
         mode: LoadMode,
         as_of: AsOf,
     ) -> Result<LoadCounts, Error> {
@@ -202,6 +203,9 @@ impl Site {
             // A whole stay without rows leaves no trace in a chart that lacks it.
             kept_out += stay.records_that_count();
             stay.rows.clear();
+            if let Some(series) = &mut series {
+                series.stays.remove(&stay.encounter);
+            }
         }
         let (engine, first_rows) = (Arc::clone(&self.engine), batch.first_rows());
         let stays = Vec::from_iter(pseudonyms.into_iter().zip(batch.stays));
@@ -236,7 +240,10 @@ impl Site {
                 || self.engine.holding(patient).is_some()
         });
 
-        let loaded = self.store(patients, barred, mode, as_of).await?;
+        let series = series.map(Arc::new);
+        let loaded = self
+            .store_series(patients, barred, series, mode, as_of)
+            .await?;
         let mut counts = LoadCounts::of(&loaded, sent, &places);
         counts.suppressed += kept_out;
         for (pseudonym, stay, refusal) in loaded.refused {
@@ -337,6 +344,7 @@ impl Site {
                 pseudonym,
                 stays: Vec::new(),
                 barred: BTreeSet::new(),
+                series: None,
                 confirmed,
             });
             let patients = Vec::from_iter(patients);
@@ -428,8 +436,20 @@ impl Site {
     /// It does not count the rows of those whom the ledger would not enrol.
     async fn store(
         &self,
+        patients: BTreeMap<Pseudonym, Vec<Stay>>,
+        barred: Barred,
+        mode: LoadMode,
+        as_of: AsOf,
+    ) -> Result<StoredLoad, Error> {
+        self.store_series(patients, barred, None, mode, as_of).await
+    }
+
+    /// The same for stays that may have come from a `series` of exports.
+    async fn store_series(
+        &self,
         mut patients: BTreeMap<Pseudonym, Vec<Stay>>,
         mut barred: Barred,
+        series: Option<Arc<Series>>,
         mode: LoadMode,
         as_of: AsOf,
     ) -> Result<StoredLoad, Error> {
@@ -455,6 +475,7 @@ impl Site {
                         pseudonym,
                         stays: patients.remove(&pseudonym)?,
                         barred: barred.remove(&pseudonym).unwrap_or_default(),
+                        series: series.clone(),
                         confirmed,
                     })
                 })

@@ -134,8 +134,7 @@ impl Chart {
             stated_ms,
             changes: shown.contains(&stored).then(|| shown.len() as u32 - 1),
         };
-        let known_ms = self.times(encounter).latest().max(notes.known_ms());
-        if is_later(known_ms, stated_ms) {
+        if self.has_later_date(encounter, sent) {
             Err(StayRefusal::Outdated)
         } else if sent.is_vouched_for {
             Ok(())
@@ -146,6 +145,15 @@ impl Chart {
         } else {
             Err(StayRefusal::Outdated)
         }
+    }
+
+    /// Whether the stay or its date is known as of a later time than `sent` states.
+    pub(crate) fn has_later_date(&self, encounter: u128, sent: SentDate) -> bool {
+        let known_ms = self.date_notes(encounter).known_ms();
+        is_later(
+            known_ms.max(self.times(encounter).latest()),
+            sent.as_of.values_ms,
+        )
     }
 
     /// Gives a stored stay a date that has been [judged](Self::judge_date).

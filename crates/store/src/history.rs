@@ -1,4 +1,4 @@
-//! How a whole stay takes the place of the stored one, and what is remembered of that.
+//! What a chart remembers of the loads that have made it.
 //!
 //! Invariant: a patient's hours only grow. An hour whose values are all gone stays in the
 //! [`History`], so the check for lost records sees a removal as one more correction.
@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tamsin_protocol::holding::Checksum;
-use tamsin_records::{Day, MEASUREMENT_COUNT, Row};
+use tamsin_records::{Day, Row};
 
 use crate::chart::Chart;
 use crate::dates::DateNotes;
@@ -15,22 +15,16 @@ use crate::disputes::Disputes;
 use crate::join::SinceLoss;
 use crate::likeness::Likeness;
 use crate::sendings::StaySendings;
+use crate::sources::{Onsets, Sources};
 use crate::stated::Hours;
 use crate::times::{CorrectedCells, StayTimes};
-
-/// The count of a cell that was changed on the sender's word alone. Counts from before and after such
-/// a change are of different series of exports and cannot be compared, so no series outnumbers this.
-const OVERRULED: u32 = u32::MAX;
-/// Added to the count of a cell that was corrected once, when a dated replacement confirms it without that past.
-/// A dated stay need then only outnumber the new count. No stay without a time outnumbers the sum.
-const RESTARTED: u32 = 1 << 31;
 
 /// What loads have done to a patient's records. It has no measurement's value. It depends on the
 /// order of past loads, so training must never read it.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct History {
     /// For each stay and hour that was corrected or removed, how many versions each corrected
-    /// column has had. Having no value counts as a version once there has been one.
+    /// column has had at least. Having no value counts as a version once there has been one.
     pub(crate) versions: BTreeMap<(u128, u32), BTreeMap<u8, u32>>,
     /// The [`Secret::visit`](crate::Secret::visit) of each stay that has ever had a record.
     pub visits: BTreeMap<u128, u128>,
@@ -53,6 +47,12 @@ pub struct History {
     /// since earlier formats lack them.
     #[serde(skip)]
     pub(crate) date_notes: BTreeMap<u128, DateNotes>,
+    /// The exports of each stay that came from a series of them.
+    #[serde(skip)]
+    pub(crate) sources: BTreeMap<u128, Sources>,
+    /// The onsets of those stays.
+    #[serde(skip)]
+    pub(crate) onsets: BTreeMap<u128, Onsets>,
     /// By stay and hour.
     #[serde(skip)]
     pub(crate) corrected: BTreeMap<(u128, u32), CorrectedCells>,
@@ -135,6 +135,7 @@ impl History {
         revised
             .chain(self.times.keys())
             .chain(self.admitted.keys())
+            .chain(self.onsets.keys())
             .copied()
     }
 
@@ -150,6 +151,8 @@ impl History {
             likenesses,
             admitted,
             date_notes,
+            sources,
+            onsets,
             corrected,
             stated,
             later_likenesses,
@@ -175,6 +178,8 @@ impl History {
         likenesses.remove(&encounter);
         admitted.remove(&encounter);
         date_notes.remove(&encounter);
+        sources.remove(&encounter);
+        onsets.remove(&encounter);
         unordered_dates.remove(&encounter);
         unordered_rows.retain(|&(stay, _), _| stay != encounter);
         padded_keys.remove(&encounter);
@@ -191,97 +196,7 @@ impl History {
     }
 }
 
-/// What a whole stay would do to a chart. [`Chart::apply`] does it.
-#[derive(Default)]
-pub(crate) struct Revision {
-    /// The stay changes a cell without showing that it knows what the cell has been through. It may
-    /// be only a part of the stay, or older than what is stored.
-    pub is_blind: bool,
-    /// It shows fewer versions of some cell than the site has seen, whether or not it changes that cell.
-    pub lacks_versions: bool,
-    /// How many stored values it removes.
-    pub values_removed: u64,
-    encounter: u128,
-    pub rows: Vec<Row>,
-    pub versions: BTreeMap<(u128, u32), BTreeMap<u8, u32>>,
-}
-
 impl Chart {
-    /// Compares a stored stay with `sent`, which is in order of hour and has each hour's versions
-    /// oldest first.
-    ///
-    /// A cell may change if one of its versions is the stored value, and it has had more versions
-    /// than the site has seen. The count tells a newer export from an older one that has the same
-    /// values. [`Row::WITHDRAWN`] is the sender's word that the cell may change whatever it holds.
-    pub(crate) fn revise(
-        &self,
-        encounter: u128,
-        sent: &[Row],
-        time_ms: Option<u64>,
-        is_vouched_for: bool,
-    ) -> Revision {
-        let is_current = time_ms.is_some() && time_ms >= self.times(encounter).latest();
-        let stored = self.stay(encounter);
-        let mut revision = Revision {
-            encounter,
-            ..Revision::default()
-        };
-        let hours = BTreeSet::from_iter(stored.iter().chain(sent).map(|row| row.hour));
-        for hour in hours {
-            let (held, versions) = (of_hour(stored, hour).first(), of_hour(sent, hour));
-            let newest = versions.last().filter(|row| row.has_values());
-            let known = self.history.versions.get(&(encounter, hour));
-            let mut counts = BTreeMap::new();
-            for column in 0..MEASUREMENT_COUNT {
-                let (old, new) = (cell(held, column), cell(newest, column));
-                let seen = known.and_then(|counts| counts.get(&(column as u8)));
-                let seen = seen.copied().unwrap_or(old.is_some().into());
-                let restarted = if is_current { seen & RESTARTED } else { 0 };
-                let (mut shown, mut previous, mut has_old) = (0, None, old.is_none());
-                for value in versions.iter().map(|row| cell(Some(row), column)) {
-                    shown += u32::from(value != previous);
-                    has_old |= value == old;
-                    previous = value;
-                }
-                let is_withdrawn = |row: &Row| row.values[column] == Row::WITHDRAWN;
-                let is_taken_back = versions.iter().any(is_withdrawn);
-                let is_removed = old.is_some() && new.is_none();
-                let is_unproven = old != new && !(has_old && restarted + shown > seen);
-                revision.is_blind |= is_unproven && !is_taken_back;
-                revision.lacks_versions |= restarted + shown < seen;
-                revision.values_removed += u64::from(is_removed);
-
-                // After one correction, no part of the former series has the stored value and ends in another.
-                let may_restart = old.is_some() && (shown, seen) == (1, 2);
-                let count = match is_unproven || is_taken_back {
-                    true => OVERRULED,
-                    false if is_vouched_for && is_current && may_restart => RESTARTED + shown,
-                    false => (restarted + shown).max(seen),
-                };
-                if count > 1 {
-                    counts.insert(column as u8, count);
-                }
-            }
-            if !counts.is_empty() || known.is_some() || (held.is_some() && newest.is_none()) {
-                revision.versions.insert((encounter, hour), counts);
-            }
-            revision.rows.extend(newest);
-        }
-        revision
-    }
-
-    /// Makes the revision's rows the whole of its stay, and says how many were not there already.
-    pub(crate) fn apply(&mut self, revision: Revision) -> u64 {
-        self.history.versions.extend(revision.versions);
-        if let Some(mut stay) = self.stays.remove(&revision.encounter) {
-            stay.retain(|held| !of_hour(&revision.rows, held.hour).is_empty());
-            if !stay.is_empty() {
-                self.stays.insert(revision.encounter, stay);
-            }
-        }
-        self.merge(revision.encounter, &revision.rows)
-    }
-
     /// Each stay and hour that once had a record, and has none now.
     pub(crate) fn removed_hours(&self) -> impl Iterator<Item = (u128, u32)> {
         let revised = self.history.versions.keys().copied();

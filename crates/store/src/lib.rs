@@ -16,6 +16,7 @@
 //! - [`History`] lies beside the records, and remembers which of them were corrected or removed, and
 //!   as of when. By that, `intake` decides what a load may change, and `join` and `sendings` unite
 //!   rival charts. A [`Likeness`] recognises one stay under two patients.
+//! - `sources` is the part of that history which says what exports a stay came from.
 //! - `erased_stays` finds one stay by the id of its erasure, and takes it out of a chart.
 //! - [`Disk`] is every file call, and [`salvage`] works around blocks that cannot be read.
 //!
@@ -43,6 +44,7 @@ mod rivals;
 pub mod salvage;
 mod scrub;
 mod sendings;
+mod sources;
 mod stated;
 mod store;
 mod times;
@@ -59,7 +61,7 @@ pub use folders::{Extent, Folders, SegmentId};
 pub use frame::{Frame, Summary};
 pub use history::{Alias, History};
 pub use index::{Entry, Index};
-pub use intake::{Sent, StayRefusal, Taken};
+pub use intake::{Exported, Sent, StayRefusal, Taken};
 pub use join::SinceLoss;
 pub use keys::Secret;
 pub use likeness::Likeness;

@@ -76,6 +76,8 @@ impl Notes {
             &history.stated,
             &history.names,
             &history.spellings,
+            &history.sources,
+            &history.onsets,
         );
         let given_up = given_up.map(Chart::encode).unwrap_or_default();
         let notes = (for_index, corrections, history, newer_fields, newest_fields);
@@ -143,6 +145,8 @@ impl Notes {
                     history.stated,
                     history.names,
                     history.spellings,
+                    history.sources,
+                    history.onsets,
                 ) = postcard::from_bytes(rest)?;
             } else if !rest.is_empty() {
                 history.unordered_rows = postcard::from_bytes(rest)?;

@@ -58,8 +58,8 @@ pub(crate) struct StayTimes {
     pub former_onsets: BTreeSet<Option<u32>>,
     /// Whether a whole stay has corrected a label.
     pub is_relabelled: bool,
-    /// The number and the time of each retraction that came without the value which it takes back.
-    /// A whole stay that is not newer, and does not know of one, may have that value.
+    /// The retractions that an earlier release was sent without the values which they take back, each by a
+    /// hash of its id and with its time. They are dropped once the stay has its sources.
     pub retractions: BTreeMap<u32, u64>,
 }
 
@@ -75,17 +75,7 @@ impl StayTimes {
 
     /// The latest time of any hour's measurements.
     pub fn latest(&self) -> Option<u64> {
-        self.latest_but_for(&BTreeSet::new())
-    }
-
-    /// The same, without the times that these `hours` have of their own.
-    pub fn latest_but_for(&self, hours: &BTreeSet<u32>) -> Option<u64> {
-        let others = self
-            .hours
-            .0
-            .iter()
-            .filter(|(hour, _)| !hours.contains(hour));
-        self.whole_ms.max(others.map(|(_, &time_ms)| time_ms).max())
+        self.whole_ms.max(self.hours.0.values().copied().max())
     }
 
     /// The time under which to note a change that states none. It is later than the loads that came

@@ -153,6 +153,7 @@ fn load(engine: &Engine, scenario: Scenario) -> Result<Vec<(f64, Pseudonym)>> {
         pseudonym,
         stays: vec![population.held_out(number)],
         barred: Default::default(),
+        series: None,
         confirmed: None,
     });
     engine.load(patients.collect())?;

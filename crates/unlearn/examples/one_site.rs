@@ -120,6 +120,7 @@ fn patients() -> Vec<Patient> {
             pseudonym,
             stays: Vec::new(),
             barred: Default::default(),
+            series: None,
             confirmed: None,
         };
         patients

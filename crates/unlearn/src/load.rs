@@ -1,13 +1,14 @@
 //! Taking in records: merging them with what is held, and making them durable a portion at a time.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use itertools::iproduct;
 use parking_lot::Mutex;
 use tamsin_protocol::holding::{Checksum, Corrections, Load, RowHash};
 use tamsin_protocol::{Holding, Pseudonym};
-use tamsin_records::{Encounter, Stay};
-use tamsin_store::{AsOf, Chart, Entry, Frame, Secret, Sent, StayRefusal, date_key};
+use tamsin_records::{Encounter, Series, Stay};
+use tamsin_store::{AsOf, Chart, Entry, Exported, Frame, Secret, Sent, StayRefusal, date_key};
 
 use crate::duplicates::Duplicate;
 use crate::error::Error;
@@ -44,6 +45,8 @@ pub struct Patient {
     /// The encounters of those stays that were erased under another name. They are left out, unless the
     /// checksum of lost records shows that the site held them.
     pub barred: BTreeSet<String>,
+    /// Where whole stays came from, if their load says.
+    pub series: Option<Arc<Series>>,
     /// What the ledger says that the site holds of them.
     pub confirmed: Option<Holding>,
 }
@@ -55,6 +58,7 @@ impl Patient {
             pseudonym,
             stays: Vec::new(),
             barred: BTreeSet::new(),
+            series: None,
             confirmed,
         }
     }
@@ -95,7 +99,10 @@ impl Patient {
                 chart.history.padded_keys.insert(encounter, as_sent);
             }
             let former_date = chart.history.admitted.get(&encounter).copied();
-            let taken = chart.take(encounter, stay, mode.sent(), as_of);
+            let taken = match self.exported(stay, mode) {
+                Some(exported) => chart.take_exported(secret, encounter, &exported, as_of),
+                None => chart.take(encounter, stay, mode.sent(), as_of),
+            };
             if let Some(day) = stay.admitted.filter(|_| reading.redates_removed) {
                 chart.redate_removed(encounter, day);
             }
@@ -150,6 +157,16 @@ impl Patient {
             }
         }
         outcome
+    }
+
+    fn exported<'a>(&'a self, stay: &'a Stay, mode: LoadMode) -> Option<Exported<'a>> {
+        let series = self.series.as_ref()?;
+        Some(Exported {
+            stay,
+            provenance: series.stays.get(&stay.encounter)?,
+            export_times_ms: &series.times_ms,
+            is_vouched_for: mode == LoadMode::ReplaceStays,
+        })
     }
 
     fn rows(&self) -> usize {
@@ -266,7 +283,7 @@ pub enum LoadMode {
     /// As [`Self::Rows`], and whatever is then still missing of the patients is given up for good.
     WriteOff,
     /// Each stay takes the place of the stored stay. One that would change a value without showing
-    /// that it knows that value's past is refused; see [`Chart::take_stay`].
+    /// that it knows that value's past is refused; see [`Chart::take_stay`] and [`Chart::take_exported`].
     WholeStays,
     /// As [`Self::WholeStays`], but a stay is refused only if it states too early a time.
     ReplaceStays,

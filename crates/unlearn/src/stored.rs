@@ -150,6 +150,7 @@ impl Stored {
                 self.doubt_hours(added, &holding, newest);
             }
         }
+        self.chart.join_sources(&chart, secret);
         self.joined.push(holding);
     }
 

@@ -158,6 +158,7 @@ impl Engine {
                 pseudonym,
                 stays: stays.collect(),
                 barred: Default::default(),
+                series: None,
                 confirmed,
             }
         };

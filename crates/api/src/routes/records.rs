@@ -6,21 +6,21 @@ use axum::Json;
 use axum::extract::{Request, State};
 use axum::response::{IntoResponse, NoContent, Response};
 use tamsin_client::shapes::{
-    Explained, FurtherColumns, KnownPatients, LoadReply, Missing, PatientIds, Placement,
-    Placements, RecordsOptions, RecordsReply, StaysOptions, StaysReply, Timestamp, WriteOff,
-    WrittenOff,
+    Explained, ExportedStays, FurtherColumns, KnownPatients, LoadReply, Missing, PatientIds,
+    Placement, Placements, RecordsOptions, RecordsReply, StaysOptions, StaysReply, Timestamp,
+    WriteOff, WrittenOff,
 };
 use tamsin_node::access::Caller;
 use tamsin_office::{Action, Event};
 use tamsin_protocol::Pseudonym;
-use tamsin_records::{Batch, Labels, PatientId, Schema};
+use tamsin_records::{Batch, Labels, PatientId, Schema, Series};
 use tamsin_site::LoadCounts;
 use tamsin_unlearn::{AsOf, LoadMode};
 
 use super::links::link_spellings_of_new;
 use crate::app::App;
 use crate::authors::on_record;
-use crate::extract::{Check, Object, Params, Patients, Who, check_ids, table};
+use crate::extract::{Check, Object, Params, Patients, Who, check_ids, table, whole_stays};
 use crate::own_hospital::require_own_ids;
 use crate::pools;
 use crate::problem::{Refusal, Result};
@@ -61,8 +61,8 @@ pub async fn load(
     request: Request,
 ) -> Result<Response> {
     let schema = app.columns.schema(Labels::Required);
-    let (batch, pseudonyms) =
-        read(&app, &caller, request, schema, options.accept_implausible).await?;
+    let (batch, _) = table(request, schema).await?;
+    let (batch, pseudonyms) = examine(&app, &caller, batch, options.accept_implausible).await?;
     let as_of = times(options.as_of, options.as_of)?;
     if check.check_only {
         let patient_rows = Vec::from_iter(std::iter::zip(pseudonyms.clone(), batch.first_rows()));
@@ -70,7 +70,16 @@ pub async fn load(
         checked.map_err(|error| with_row(error, &patient_rows))?;
         return Ok(NoContent.into_response());
     }
-    let loaded = store(&app, &caller, batch, pseudonyms, LoadMode::Rows, as_of).await?;
+    let loaded = store(
+        &app,
+        &caller,
+        batch,
+        pseudonyms,
+        None,
+        LoadMode::Rows,
+        as_of,
+    )
+    .await?;
     Ok(Json(RecordsReply {
         counts: counted(&loaded),
         stays_left_out: loaded.stays_left_out,
@@ -106,10 +115,13 @@ fn times(values: Option<Timestamp>, labels: Option<Timestamp>) -> Result<AsOf> {
 /// the stay has all its versions since the first, or in CSV the word `withdrawn` in that cell. Any
 /// other stay is left as it was and listed in `refused`, as is one that is older than the stored
 /// one, or whose encounter this route has stored under another patient. The other stays are loaded. A
-/// load that can remove values is in the audit trail before it acts.
+/// load that can remove values is in the audit trail before it acts. The JSON body is for `tamsin load`,
+/// whose stays are judged by the exports that they came from.
 #[utoipa::path(
     post, path = "/v1/stays", tag = "records", params(StaysOptions),
-    request_body(content((Table = "text/csv"), (Table = "application/vnd.apache.parquet"))),
+    request_body(content(
+        (Table = "text/csv"), (Table = "application/vnd.apache.parquet"), (ExportedStays = "application/json"),
+    )),
     responses((status = 200, description = "The stays that were not refused are durable.", body = StaysReply))
 )]
 pub async fn load_stays(
@@ -122,8 +134,12 @@ pub async fn load_stays(
         whole_stays: true,
         ..app.columns.schema(Labels::Required)
     };
-    let (batch, pseudonyms) =
-        read(&app, &caller, request, schema, options.accept_implausible).await?;
+    let (batch, series) = whole_stays(request, schema).await?;
+    let (batch, pseudonyms) = examine(&app, &caller, batch, options.accept_implausible).await?;
+    times(
+        series.as_ref().and_then(Series::latest_ms).map(Timestamp),
+        None,
+    )?;
     let as_of = times(options.values_as_of.or(options.as_of), options.as_of)?;
     let mode = match options.replace {
         true => LoadMode::ReplaceStays,
@@ -139,7 +155,7 @@ pub async fn load_stays(
             .record(event.about(Vec::from_iter(removing)))
             .await?;
     }
-    let loaded = store(&app, &caller, batch, pseudonyms, mode, as_of).await?;
+    let loaded = store(&app, &caller, batch, pseudonyms, series, mode, as_of).await?;
     Ok(Json(StaysReply {
         records: counted(&loaded),
         values_removed: loaded.values_removed,
@@ -156,6 +172,7 @@ async fn store(
     caller: &Caller,
     batch: Batch,
     pseudonyms: Vec<Pseudonym>,
+    series: Option<Series>,
     mode: LoadMode,
     as_of: AsOf,
 ) -> Result<LoadCounts> {
@@ -191,7 +208,11 @@ async fn store(
             false => None,
         };
         match mode.is_whole() {
-            true => app.site.load_whole(batch, pseudonyms, mode, as_of).await,
+            true => {
+                app.site
+                    .load_whole(batch, pseudonyms, series, mode, as_of)
+                    .await
+            }
             false => app.site.load(batch, pseudonyms, as_of).await,
         }
     });
@@ -222,14 +243,12 @@ fn with_row(error: tamsin_site::Error, patient_rows: &[(Pseudonym, u64)]) -> Ref
 }
 
 /// The body's stays, and each one's patient.
-async fn read(
+async fn examine(
     app: &App,
     caller: &Caller,
-    request: Request,
-    schema: Schema,
+    mut batch: Batch,
     is_vouched_for: bool,
 ) -> Result<(Batch, Vec<Pseudonym>)> {
-    let (mut batch, _) = table(request, schema).await?;
     if !is_vouched_for {
         batch = crate::plausibility::require(batch).await?;
     }

@@ -1,6 +1,7 @@
 //! What loads say about themselves, and what became of their stays.
 
 use serde::{Deserialize, Serialize};
+use tamsin_records::Series;
 use utoipa::{IntoParams, ToSchema};
 
 use super::{LoadReply, Timestamp};
@@ -39,6 +40,17 @@ pub struct StaysOptions {
     /// The time of the measurements alone, if the labels have another or none.
     #[param(inline, nullable = false)]
     pub values_as_of: Option<Timestamp>,
+}
+
+/// Whole stays with the exports that they came from, as `tamsin load` sends them.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ExportedStays {
+    /// The stays as CSV, with one row for each hour.
+    pub table: String,
+    /// Hashes and times of what the exports say of each stay. Its form may change with any release.
+    #[schema(value_type = Object)]
+    pub series: Series,
 }
 
 /// What became of a load of records, now durable.

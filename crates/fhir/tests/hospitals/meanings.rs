@@ -103,7 +103,7 @@ fn exports_apply_in_the_order_of_their_manifests() {
         ("manifest-10.json", manifest(10.0)),
     ];
     let export = read_files(&Mapping::default(), LABELS, &[&newer, &older]).unwrap();
-    assert_eq!(hours(&export.stays[0].rows), "1: HR=180; 1: HR=80");
+    assert_eq!(hours(&export.stays[0].rows), "1: HR=80");
 
     let undated = [("11.ndjson", ndjson(&[pulse(1.5, 70.0)]))];
     let refusal = read_files(&Mapping::default(), LABELS, &[&newer, &undated, &older]).err();

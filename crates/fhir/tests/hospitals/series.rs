@@ -1,11 +1,8 @@
 //! A part of a stay, of a resource or of a series of exports does not pass for the whole.
 
-use std::time::SystemTime;
-
 use jiff::{SignedDuration, Timestamp};
 use serde_json::{Value, json};
 use tamsin_fhir::{Export, Mapping};
-use tamsin_records::Row;
 
 use crate::support::*;
 
@@ -106,17 +103,18 @@ fn an_export_of_other_results_neither_hides_a_hole_nor_makes_a_stay_whole() {
     let (whole, late, since) = (stay(), [pulse(10.5, 90.0)], since(10.0));
     let laboratory = "_typeFilter=Observation%3Fcategory%3Dlaboratory";
     let full = ("", 9.0, &whole[..]);
-    for (other, newest) in [
-        (("", 10.9, &whole[..2]), 9.0),
-        ((laboratory, 10.9, &whole[..]), 10.9),
-    ] {
+    let (bare, narrow) = (("", 10.9, &whole[..2]), (laboratory, 10.9, &whole[..]));
+    for other in [bare, narrow] {
         let export = read(&[full, other, (&since, 11.0, &late)]);
         assert_gap(&export, "an increment is missing");
-        let times = read(&[full, other]).times[0].unwrap();
-        let expected: [SystemTime; 2] =
-            [9.0, newest].map(|hours| at(hours).parse::<Timestamp>().unwrap().into());
-        assert_eq!([times.whole, times.newest], expected);
     }
+    assert_gap(&read(&[full, bare]), "no export deletes it");
+    let export = read(&[full, narrow]);
+    let reaches = export.provenance[0].reaches.iter();
+    let whole_ms = reaches.map(|reach| reach.whole_ms).min().unwrap();
+    let expected = [9.0, 10.9].map(|hours| at(hours).parse::<Timestamp>().unwrap());
+    let expected = expected.map(|time| Some(time.as_millisecond() as u64));
+    assert_eq!([whole_ms, export.times_ms[0]], expected);
     let filtered = |hours| (laboratory, hours, &whole[..]);
     let export = read(&[filtered(9.0), filtered(10.0), (&since, 11.0, &late)]);
     assert!(export.gaps.is_empty());
@@ -191,7 +189,7 @@ fn a_stay_keeps_a_retraction_that_its_later_end_leaves_outside() {
         ("", 9.0, &[&stay()[..], &[retracted]].concat()),
         (&since(9.0), 10.0, &[closed]),
     ]);
-    assert!(export.stays[0].rows.iter().any(Row::is_retraction));
+    assert!(export.provenance[0].statements.iter().any(|it| it.revises));
 }
 
 #[test]
@@ -204,4 +202,54 @@ fn a_chart_is_as_of_the_last_export_that_has_it() {
     check(&[full, (&results, 11.0, &[pulse(4.5, 90.0)])], 9.0);
     check(&[full, ("_type=Patient", 11.0, &[patient()])], 11.0);
     check(&[("_type=Patient,Encounter", 11.0, &stay[..2])], 11.0);
+}
+
+#[test]
+fn a_deletion_that_is_marked_in_meta_is_a_deletion() {
+    let state = |value| json!({"url": "http://example.org/deleted-state", "valueString": value});
+    let [patient, encounter, pulse] = stay();
+    let full = [patient, encounter, with(pulse, json!({"id": "o"}))];
+    let after = |kind, id, meta: &Value| {
+        let deletion = [json!({"resourceType": kind, "id": id, "meta": meta})];
+        let files = [
+            [("1.ndjson", ndjson(&full))],
+            [("2.ndjson", ndjson(&deletion))],
+        ];
+        let export = read_files(&Mapping::default(), LABELS, &[&files[0], &files[1]]);
+        export.map(|export| hours(&export.stays[0].rows))
+    };
+    for meta in [
+        json!({"extension": [state("soft-deleted")]}),
+        json!({"deleted": true}),
+        json!({"tag": [{"code": "DELETED"}]}),
+    ] {
+        assert_eq!(after("Observation", "o", &meta).unwrap(), "");
+        assert_eq!(after("Encounter", "e", &meta).unwrap(), "");
+        let refusal = after("Patient", "p", &meta).unwrap_err();
+        assert!(refusal.contains("has deleted this Patient"), "{refusal}");
+    }
+    let refusal = after("Patient", "p", &json!({"extension": [state("pending")]})).unwrap_err();
+    assert!(refusal.contains("may say that this resource is deleted"));
+    let kept = after("Patient", "p", &json!({"deleted": false}));
+    assert_eq!(kept.unwrap(), "4: HR=80");
+}
+
+#[test]
+fn the_last_page_of_one_request_hides_no_missing_page_of_another() {
+    let page = |kind, is_last: bool| {
+        let link = Vec::from_iter((!is_last).then(|| json!({"relation": "next"})));
+        let request = format!("$export?_type={kind}");
+        json!({"request": request, "transactionTime": at(9.0), "link": link})
+            .to_string()
+            .into_bytes()
+    };
+    let files = [
+        ("all.ndjson", ndjson(&stay())),
+        ("manifest-people.json", page("Patient,Encounter", true)),
+        ("manifest-results-1.json", page("Observation", false)),
+        ("manifest-results-2.json", page("Observation", true)),
+    ];
+    let read = |count| read_files(&Mapping::default(), LABELS, &[&files[..count]]).unwrap();
+    assert_gap(&read(3), "manifest-results-1.json links to a further page");
+    assert!(read(4).gaps.is_empty());
 }

@@ -313,7 +313,7 @@ fn a_later_export_takes_back_a_result_that_named_no_encounter() {
     )];
     let later = [("later.ndjson", ndjson(&[retraction]))];
     let export = read_files(&Mapping::default(), LABELS, &[&full, &later]).unwrap();
-    assert_eq!(hours(&export.stays[0].rows), "1: HR=80 Lactate=5; 1: HR=80");
+    assert_eq!(hours(&export.stays[0].rows), "1: HR=80 Lactate=withdrawn");
     assert_eq!(export.skipped, [].into());
 }
 

@@ -139,7 +139,7 @@ pub fn hours(rows: &[Row]) -> String {
         let values = MEASUREMENTS.iter().zip(row.values);
         let known = values.filter(|(name, value)| !value.is_nan() && **name != "Age");
         let values = String::from_iter(known.map(|(name, value)| format!(" {name}={value}")));
-        format!("{}:{values}", row.hour)
+        format!("{}:{values}", row.hour).replace("-inf", "withdrawn")
     });
     Vec::from_iter(rows).join("; ")
 }

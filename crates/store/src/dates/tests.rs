@@ -8,20 +8,17 @@ const NOW_MS: u64 = 100;
 const MISTYPED: u16 = 10;
 const RIGHT: u16 = 20;
 
-/// Sends a stay with the last of `days`, and says whether the date was taken. A whole stay shows them all.
+/// Sends a stay with the last of `days`, and says whether the date was taken.
 fn send(chart: &mut Chart, sent: Sent, days: &[u16], time_ms: Option<u64>) -> bool {
     let days = Vec::from_iter(days.iter().copied().map(Day::from_number));
     let mut row = Row::empty(1);
     row.values[0] = 80.0;
-    let mut stay = Stay {
+    let stay = Stay {
         patient: PatientId::new("p").unwrap(),
         encounter: "e".into(),
         admitted: days.last().copied(),
         rows: vec![row],
     };
-    if sent != Sent::Rows {
-        stay.show_dates(&days);
-    }
     let as_of = AsOf {
         values_ms: time_ms,
         labels_ms: time_ms,
@@ -82,18 +79,6 @@ fn a_clock_alone_drops_no_date_of_a_copy_that_may_be_old() {
     let own = || after_tables(&[(MISTYPED, None)]);
     assert_eq!(own().adopt_newer_dates(&rival, true, false), [STAY].into());
     assert!(own().adopt_newer_dates(&rival, true, true).is_empty());
-}
-
-#[test]
-fn a_longer_series_of_exports_sets_the_date_and_a_shorter_one_never_does() {
-    let series = [MISTYPED, RIGHT, MISTYPED, RIGHT];
-    for first in 1..=series.len() {
-        let chart = &mut Chart::default();
-        for length in first..=series.len() {
-            assert!(send(chart, Sent::Whole, &series[..length], None));
-            assert!(length == 1 || !send(chart, Sent::Whole, &series[..length - 1], None));
-        }
-    }
 }
 
 #[test]

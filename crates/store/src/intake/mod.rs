@@ -1,16 +1,18 @@
 //! Which of a load's rows and stays a chart takes. Older ones never take the place of newer ones.
 
+mod exported;
 #[cfg(test)]
 mod tests;
-
-use std::collections::BTreeSet;
+mod whole;
 
 use tamsin_records::{MEASUREMENT_COUNT, Row, Stay};
 
+pub use self::exported::Exported;
+pub(crate) use self::whole::onset;
 use crate::chart::Chart;
 use crate::dates::SentDate;
-use crate::history::{Revision, cell, of_hour};
-use crate::join::{SentHour, WholeLoad};
+use crate::history::{cell, of_hour};
+use crate::join::SentHour;
 use crate::times::{AsOf, StayTimes, is_later, may_replace};
 
 /// What a load's rows of one stay are.
@@ -18,7 +20,7 @@ use crate::times::{AsOf, StayTimes, is_later, may_replace};
 pub enum Sent {
     /// Some of its hours.
     Rows,
-    /// The whole stay, with each hour's versions.
+    /// The whole stay.
     Whole,
     /// The whole stay, with the sender's word that it is up to date where it states no time.
     VouchedFor,
@@ -84,17 +86,12 @@ impl Chart {
             return Ok(taken);
         }
         // No date holds up the removal of a stay.
-        let shown = stay.dates_shown();
         if let Some(date) = date.filter(|_| stay.records_that_count() > 0) {
-            self.judge_date(encounter, date, &shown)?;
+            self.judge_date(encounter, date, &[])?;
         }
         let taken = self.take_stay(encounter, &stay.rows, as_of, sent == Sent::VouchedFor)?;
-        if as_of.values_ms.is_some() {
-            let hours = Vec::from_iter(self.stay(encounter).iter().map(|row| row.hour));
-            self.history.note_stated(encounter, hours);
-        }
         if let Some(date) = date {
-            self.take_date(encounter, date, &shown);
+            self.take_date(encounter, date, &[]);
         }
         Ok(taken)
     }
@@ -106,11 +103,10 @@ impl Chart {
         };
         match self.history.admitted.get(&encounter) {
             None => !self.stay(encounter).is_empty(),
-            Some(&stored) => {
-                let shown = date.is_whole.then(|| stay.dates_shown());
-                let verdict = self.judge_date(encounter, date, &shown.unwrap_or_default());
-                date.day < stored && verdict.is_ok()
+            Some(&stored) if date.is_whole => {
+                date.day < stored && !self.has_later_date(encounter, date)
             }
+            Some(&stored) => date.day < stored && self.judge_date(encounter, date, &[]).is_ok(),
         }
     }
 
@@ -174,144 +170,6 @@ impl Chart {
         }
     }
 
-    /// Has `sent` take the place of a stay. It is in order of hour, and has each hour's versions
-    /// oldest first. `is_vouched_for` is the sender's word that it is whole and, where it states no
-    /// time, up to date.
-    pub fn take_stay(
-        &mut self,
-        encounter: u128,
-        sent: &[Row],
-        as_of: AsOf,
-        is_vouched_for: bool,
-    ) -> Result<Taken, StayRefusal> {
-        let (sent, retractions) = split_retractions(sent, self.stay(encounter));
-        let mut revision = self.revise(encounter, sent, as_of.values_ms, is_vouched_for);
-        let (stored, mut times) = (self.stay(encounter), self.times(encounter));
-        let changes = Changes::between(stored, &revision.rows);
-        let are_labels_moved = changes.do_labels_follow_values(stored, sent);
-        let labelled = match changes.of_values.is_empty() && !is_vouched_for {
-            true => times_for_labels(&revision, &times, as_of),
-            false => as_of,
-        };
-        let are_labels_in_doubt = !is_vouched_for && as_of.labels_ms.is_none();
-        if changes.have_older_values(&times, as_of)
-            || (are_labels_in_doubt && changes.had_replaced_onset(stored, sent, &times))
-            || changes.have_older_labels(&times, labelled, is_vouched_for || are_labels_moved)
-        {
-            return Err(StayRefusal::Outdated);
-        }
-        let ignores_removal = !revision.rows.is_empty()
-            && !is_later(as_of.values_ms, times.latest())
-            && self.is_removed_unknown_to(encounter, sent);
-        let is_ignored = |(&number, &time_ms): (&u32, &u64)| {
-            of_hour(retractions, number).is_empty() && as_of.values_ms <= Some(time_ms)
-        };
-        let ignores_retraction =
-            times.retractions.iter().any(is_ignored) && adds_a_value(stored, &revision.rows);
-        if !is_vouched_for && (revision.is_blind || ignores_removal || ignores_retraction) {
-            return Err(StayRefusal::Blind);
-        }
-
-        if revision.rows.is_empty() {
-            times.former_onsets.clear();
-            // The removal may have come before the stay's first load.
-            for row in sent.iter().filter(|_| is_vouched_for) {
-                revision.versions.entry((encounter, row.hour)).or_default();
-            }
-        } else if !stored.is_empty() && changes.new_onset.is_some() {
-            times.former_onsets.insert(onset(stored));
-        }
-        let is_relabelled = !changes.of_labels.is_empty();
-        let arrival_ms = times.of_arrival(as_of.received_ms);
-        let received_if = |applies: bool| applies.then_some(arrival_ms);
-        if is_vouched_for {
-            // The exports start afresh, from a server that may have forgotten its retractions.
-            let is_newer = |time_ms: u64| is_later(Some(time_ms), as_of.values_ms);
-            times.retractions.retain(|_, time_ms| is_newer(*time_ms));
-        }
-        for row in retractions {
-            if row.values.contains(&Row::WITHDRAWN) {
-                let time_ms = as_of.values_ms.unwrap_or(arrival_ms);
-                times.retractions.entry(row.hour).or_insert(time_ms);
-            }
-        }
-        times.is_relabelled |= is_relabelled;
-        times.note_whole(
-            as_of.values_ms.or(received_if(is_vouched_for)),
-            as_of
-                .labels_ms
-                .or(received_if(is_vouched_for || is_relabelled)),
-        );
-        if as_of.values_ms.is_none() {
-            for (key @ (_, hour), counts) in &revision.versions {
-                let is_news = self.history.versions.get(key) != Some(counts);
-                if is_news || changes.of_values.contains(hour) {
-                    times.note_hour(*hour, arrival_ms);
-                }
-            }
-        }
-        let revised = revision.versions.keys().map(|&(_, hour)| hour);
-        let hours = revision.rows.iter().map(|row| row.hour).chain(revised);
-        let taken = Vec::from_iter(hours.map(|hour| SentHour {
-            hour,
-            time_ms: times.of_values(hour).max(times.of_label(hour)),
-            is_change: changes.of_values.contains(&hour) || changes.of_labels.contains(&hour),
-        }));
-        for row in &revision.rows {
-            let changed = changed_cells(self.row(encounter, row.hour), Some(row));
-            self.note_cells(encounter, row.hour, changed, true);
-        }
-        let is_removal = revision.rows.is_empty() && !revision.versions.is_empty();
-        self.set_times(encounter, times);
-        self.note_sent(encounter, &taken, is_vouched_for || is_removal);
-        if is_relabelled {
-            self.forget_labelling(encounter);
-        }
-        self.note_labelling(
-            encounter,
-            WholeLoad {
-                as_of: labelled,
-                is_vouched_for,
-            },
-        );
-        Ok(Taken {
-            values_removed: revision.values_removed,
-            rows_changed: self.apply(revision),
-            ..Taken::default()
-        })
-    }
-
-    /// Gives this chart the labels of a whole stay that `sender` took while this one was missing, or
-    /// gives `sender` this one's labels if it would have refused those.
-    pub(crate) fn agree_on_labels(&mut self, sender: &mut Self, encounter: u128, load: WholeLoad) {
-        let mut times = self.times(encounter);
-        let changes = Changes::between(self.stay(encounter), sender.stay(encounter));
-        if changes.have_older_labels(&times, load.as_of, load.is_vouched_for) {
-            sender.copy_labels(self, encounter);
-        } else if !changes.of_labels.is_empty() {
-            let arrival_ms = times.of_arrival(load.as_of.received_ms);
-            times.note_whole(None, load.as_of.labels_ms.or(Some(arrival_ms)));
-            times.former_onsets.insert(onset(self.stay(encounter)));
-            times.is_relabelled = true;
-            self.set_times(encounter, times);
-            self.copy_labels(sender, encounter);
-        }
-    }
-
-    fn copy_labels(&mut self, other: &Self, encounter: u128) {
-        for row in self.stays.get_mut(&encounter).into_iter().flatten() {
-            if let Some(source) = other.row(encounter, row.hour) {
-                row.label = source.label;
-            }
-        }
-    }
-
-    /// Whether the whole stay was removed, and `sent` does not show that of each of its hours.
-    fn is_removed_unknown_to(&self, encounter: u128, sent: &[Row]) -> bool {
-        let is_unknown = |hour| of_hour(sent, hour).iter().all(Row::has_values);
-        self.is_removed(encounter) && self.revised_hours(encounter).any(is_unknown)
-    }
-
     pub(crate) fn guard(&self, encounter: u128) -> Guard<'_> {
         let times = self.times(encounter);
         Guard {
@@ -360,121 +218,6 @@ impl Guard<'_> {
             || dated_cells & changed_cells(held, new) != 0;
         (time_ms.is_some() || !needs_time) && may_replace(time_ms, stored_ms, undoes_revision)
     }
-}
-
-/// How a whole stay differs from the stored one.
-struct Changes {
-    /// The hours that it adds, corrects or removes.
-    of_values: BTreeSet<u32>,
-    /// The stored hours that it gives another label.
-    of_labels: BTreeSet<u32>,
-    /// Its [`onset`], unless that is the stored one.
-    new_onset: Option<Option<u32>>,
-}
-
-impl Changes {
-    fn between(stored: &[Row], new: &[Row]) -> Self {
-        let hours_where = |differ: fn(Option<&Row>, Option<&Row>) -> bool| {
-            let hours = stored.iter().chain(new).map(|row| row.hour);
-            hours
-                .filter(|&hour| differ(of_hour(stored, hour).first(), of_hour(new, hour).first()))
-                .collect()
-        };
-        Self {
-            of_values: hours_where(values_differ),
-            of_labels: hours_where(labels_differ),
-            new_onset: Some(onset(new)).filter(|&first| first != onset(stored)),
-        }
-    }
-
-    /// Whether the labels change together with values whose stored versions, labels and all, are among those
-    /// `sent`. So it is when a stay's start has moved, and then a former onset is no sign of old labels.
-    fn do_labels_follow_values(&self, stored: &[Row], sent: &[Row]) -> bool {
-        let is_shown = |&hour: &u32| {
-            let held = of_hour(stored, hour).first();
-            let mut versions = of_hour(sent, hour).iter().map(Some);
-            versions.any(|row| !values_differ(held, row) && !labels_differ(held, row))
-        };
-        let mut hours = self.of_labels.intersection(&self.of_values).peekable();
-        hours.peek().is_some() && hours.all(is_shown)
-    }
-
-    /// Whether the versions that were `sent` give the stored values an onset that has been replaced. That
-    /// shows old labels even if the stay's start has moved since.
-    ///
-    /// A version has the label of the last start under which it counted, so only hours that change can tell.
-    fn had_replaced_onset(&self, stored: &[Row], sent: &[Row], times: &StayTimes) -> bool {
-        let had_label = |held: &Row, label: bool| {
-            let versions = of_hour(sent, held.hour).iter();
-            let mut same = versions
-                .filter(|row| !values_differ(Some(held), Some(row)))
-                .peekable();
-            self.of_values.contains(&held.hour)
-                && same.peek().is_some()
-                && same.all(|row| is_septic(row) == label)
-        };
-        let is_replaced = |first| first != onset(stored) && times.former_onsets.contains(&first);
-        stored.windows(2).any(|pair| {
-            had_label(&pair[0], false)
-                && had_label(&pair[1], true)
-                && is_replaced(Some(pair[1].hour))
-        })
-    }
-
-    /// Whether the load states an earlier time than that of a value which it would change.
-    fn have_older_values(&self, times: &StayTimes, as_of: AsOf) -> bool {
-        let is_older = |&hour: &u32| is_later(times.of_values(hour), as_of.values_ms);
-        self.of_values.iter().any(is_older)
-    }
-
-    /// The same for labels. Those that state no time are older if they come with outdated
-    /// measurements, or if they were replaced before and the sender does not vouch for them.
-    fn have_older_labels(&self, times: &StayTimes, as_of: AsOf, is_vouched_for: bool) -> bool {
-        let is_former = |first| times.former_onsets.contains(&first);
-        let was_replaced = !is_vouched_for && self.new_onset.is_some_and(is_former);
-        self.of_labels.iter().any(|&hour| match as_of.labels_ms {
-            Some(_) => is_later(times.of_label(hour), as_of.labels_ms),
-            None => was_replaced || is_later(times.of_values(hour), as_of.values_ms),
-        })
-    }
-}
-
-/// The times by which to judge the labels of a whole stay whose `revision` changes no value.
-///
-/// Its measurements are not outdated if it shows all their versions, and only the corrected hours have
-/// a later time. A load that stated none has dated those by its arrival.
-fn times_for_labels(revision: &Revision, times: &StayTimes, mut as_of: AsOf) -> AsOf {
-    let corrected = BTreeSet::from_iter(revision.versions.keys().map(|&(_, hour)| hour));
-    let is_up_to_date = as_of.values_ms >= times.latest_but_for(&corrected);
-    if as_of.values_ms.is_some() && is_up_to_date && !revision.lacks_versions {
-        as_of.values_ms = as_of.values_ms.max(times.latest());
-    }
-    as_of
-}
-
-/// A whole stay's hours, and the rows at its end that stand for retractions.
-fn split_retractions<'a>(sent: &'a [Row], stored: &[Row]) -> (&'a [Row], &'a [Row]) {
-    let is_hour = |row: &Row| {
-        let mut versions = of_hour(sent, row.hour).iter();
-        !versions.all(Row::is_retraction) || !of_hour(stored, row.hour).is_empty()
-    };
-    sent.split_at(sent.iter().rposition(is_hour).map_or(0, |last| last + 1))
-}
-
-/// Whether `new` has a value that `stored` lacks.
-fn adds_a_value(stored: &[Row], new: &[Row]) -> bool {
-    new.iter().any(|row| {
-        let held = of_hour(stored, row.hour).first();
-        (0..MEASUREMENT_COUNT).any(|column| {
-            let value = cell(Some(row), column);
-            value.is_some() && value != cell(held, column)
-        })
-    })
-}
-
-/// The first hour that is labelled septic.
-fn onset(rows: &[Row]) -> Option<u32> {
-    rows.iter().find(|row| is_septic(row)).map(|row| row.hour)
 }
 
 fn is_septic(row: &Row) -> bool {

@@ -174,33 +174,6 @@ fn labels_that_were_replaced_come_back_only_with_a_later_time_or_the_senders_wor
     assert_eq!(chart.stay(STAY), stay(None));
 }
 
-fn only_values_at(time_ms: u64) -> AsOf {
-    AsOf {
-        labels_ms: None,
-        ..at(time_ms)
-    }
-}
-
-#[test]
-fn a_correction_that_a_stay_shows_does_not_outdate_its_labels() {
-    let versions = [(1, 80.0), (1, 90.0), (1, 80.0), (2, 81.0)];
-    let (chart, septic) = (&mut Chart::default(), labelled(&versions, Some(1)));
-    whole(chart, &rows(&versions), at(None));
-    assert_eq!(
-        whole(chart, &septic[2..], only_values_at(20)),
-        Some(Outdated)
-    );
-    assert_eq!(whole(chart, &rows(&versions), only_values_at(20)), None);
-    assert_eq!(whole(chart, &septic, only_values_at(10)), Some(Outdated));
-    assert_eq!(whole(chart, &septic, only_values_at(20)), None);
-    for load in [whole, replace] {
-        assert_eq!(
-            load(chart, &rows(&versions), only_values_at(20)),
-            Some(Outdated)
-        );
-    }
-}
-
 /// A table or a whole stay, as its time, whether it is whole, and its rows.
 type Sending = (u64, bool, Vec<Row>);
 

@@ -153,21 +153,21 @@ async fn only_exports_that_know_a_values_past_can_change_it() -> Result<()> {
         observation("late", "08:50", PULSE, 140.0),
         observation("lactate", "09:10", LACTATE, 14.0),
     ];
-    let (full, monday) = ([early.clone()], [late.clone()]);
+    let (full, monday) = ([early.clone()], [late.clone(), lactate.clone()]);
     load(&cluster, &[&full, &monday], "").succeeds();
     let amended = [observation("early", "08:10", PULSE, 85.0)];
     let retracted = [in_error(early)];
     load(&cluster, &[&retracted], "").fails(1, "no Observation was usable");
     load(&cluster, &[&amended], "").fails(1, "NOT loaded");
     load(&cluster, &[&amended, &retracted], "").fails(1, "NOT loaded");
-    assert_holds(cluster.site(1), &["1,140,"]).await?;
+    assert_holds(cluster.site(1), &["1,140,", "2,,14"]).await?;
 
     // The pulse returns to its first value, which the older series also had.
-    let monday = [late.clone(), lactate.clone()];
     let tuesday = [in_error(late), in_error(lactate.clone())];
     load(&cluster, &[&full, &monday, &tuesday], "").succeeds();
     cluster.kill("site-1");
     cluster.start_all().await?;
+    load(&cluster, &[&full, &monday], "").fails(1, "an older export");
     load(&cluster, &[&full, &monday[..1]], "").fails(1, "an older export");
     load(&cluster, &[&full, &[lactate]], "").fails(1, "an older export");
     assert_holds(cluster.site(1), &["1,80,"]).await

@@ -73,6 +73,7 @@ pub fn patient(person: Person, revision: u32) -> Patient {
         pseudonym: pseudonym(person % FURTHER_STAY),
         stays,
         barred: Default::default(),
+        series: None,
         confirmed: None,
     }
 }

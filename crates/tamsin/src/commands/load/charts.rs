@@ -12,7 +12,6 @@ use tamsin_records::PatientId;
 use tamsin_site::Checker;
 
 use super::fhir::is_ambiguous;
-use super::rehearsal::runs_previous_release;
 use crate::exit::Exit;
 use crate::linking::{blame, forms};
 use crate::target::PATIENCE;
@@ -146,18 +145,6 @@ impl<'a> Assertions<'a> {
     /// The systems that their ids are in.
     pub fn systems(&self) -> impl Iterator<Item = String> {
         self.systems.iter().map(|&system| system.into())
-    }
-
-    /// Refuses a site that cannot be told which times are only assumed, before it is sent any chart.
-    pub async fn ensure_understood(&self, site: &Client) -> Result<()> {
-        let is_assumed = self.charts.iter().any(|chart| chart.is_time_assumed);
-        ensure!(
-            !(is_assumed && runs_previous_release(site).await?),
-            "the site runs an earlier release, which would take --as-of for the time of Patients \
-             that state none, and could bring back a merge that was undone. Upgrade the site, or \
-             name each export by a folder that has its manifest, or leave out --as-of"
-        );
-        Ok(())
     }
 
     /// Returns once all are durable. The inner result fails with code 4 if a person must look at some.

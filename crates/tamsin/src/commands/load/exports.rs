@@ -1,11 +1,14 @@
 //! Finds the files of each FHIR export, and passes over none in silence.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use tamsin_fhir::{Export, describes_export, exports_among, is_log_of_whole_download, is_manifest};
+use tamsin_fhir::{
+    Export, begins_with_unused_type, dates_export, describes_export, ensure_one_export,
+    exports_among, is_manifest,
+};
 
 const RESOURCE_ENDINGS: [&str; 4] = [".ndjson", ".ndjson.gz", ".jsonl", ".jsonl.gz"];
 /// What downloads, generators and file managers leave beside the resources, in lower case.
@@ -25,86 +28,113 @@ const COMPANION_NAMES: [&str; 10] = [
     "sha256sums", "md5sums",
 ];
 
-/// One export for each path, in the paths' order. A folder's export is every file below it, unless those are a series.
+/// The exports among `paths`, in the paths' order.
+///
+/// An export is one folder with its manifest or log, and a parent of such folders is a series. A file or
+/// folder that lies within an export is read with that export's manifest. Anything else has no time.
 pub fn list_exports(paths: &[PathBuf], labels: &Path) -> Result<Vec<Vec<PathBuf>>> {
     let labels = fs::canonicalize(labels).unwrap_or_default();
-    let list = |path: &PathBuf| {
-        if !path.is_dir() {
+    // Each export, with the folder of which it is only the named part.
+    let mut exports = Vec::<(Option<PathBuf>, Vec<PathBuf>)>::new();
+    let mut searched = HashMap::new();
+    for path in paths {
+        let mut files = Vec::new();
+        if path.is_dir() {
+            walk(path, &labels, &mut files)?;
             ensure!(
-                !is_manifest(path),
-                "{} only lists an export's files; name the folder that has them",
+                !files.is_empty(),
+                "found no .ndjson file in {}",
                 path.display()
             );
-            return Ok(vec![path.clone()]);
+            files.sort();
+            if files.iter().any(|file| describes_export(file)) {
+                exports.extend(exports_among(files)?.into_iter().map(|files| (None, files)));
+                continue;
+            }
+        } else {
+            files.push(path.clone());
         }
-        let mut files = Vec::new();
-        walk(path, &labels, &mut files)?;
-        ensure!(
-            !files.is_empty(),
-            "found no .ndjson file in {}",
-            path.display()
-        );
-        files.sort();
-        Ok(files)
-    };
-    let (mut exports, mut folders) = (Vec::new(), BTreeSet::new());
-    for path in paths {
-        // Nothing says which of the named files a manifest or a log is about, so it dates none of them.
-        let folder = std::path::absolute(path)?.with_file_name("");
-        if path.is_file() && folders.insert(folder.clone()) && has_description(&folder) {
-            eprintln!(
-                "Not checking the named files against the manifest or log in {}; name each export by \
-                 a folder of its own for that.",
-                folder.display()
-            );
-        }
-        if !(path.is_file() && is_log_of_whole_download(path)?) {
-            exports.extend(exports_among(list(path)?)?);
+        let home = home_of(path, &mut searched)?;
+        match exports
+            .iter_mut()
+            .find(|(other, _)| home.is_some() && *other == home)
+        {
+            Some((_, named)) => named.extend(files),
+            None => exports.push((home, files)),
         }
     }
-    Ok(exports)
+    let whole = |(home, files): (Option<PathBuf>, _)| match home {
+        Some(home) => with_description(&home, files),
+        None => Ok(files),
+    };
+    exports.into_iter().map(whole).collect()
 }
 
-/// Refuses to replace from `paths` that leave a manifest or a log nearby unread.
+/// The nearest folder above `path` that has a manifest or a log. `searched` remembers which folders do.
 ///
-/// A replacement without a time counts as the newest, although that file may say that it is old. Nothing
-/// shows which files it is about, so it cannot date them either.
-pub fn ensure_no_time_is_hidden(paths: &[PathBuf], exports: &[Vec<PathBuf>]) -> Result<()> {
-    let mut searched = BTreeSet::new();
-    for path in paths {
-        let mut files = exports.iter().flatten();
-        if path.is_dir() && files.any(|file| file.starts_with(path) && describes_export(file)) {
+/// A symbolic link and its target may each lie in such a folder.
+fn home_of(path: &Path, searched: &mut HashMap<PathBuf, bool>) -> Result<Option<PathBuf>> {
+    let unreadable = || format!("cannot read {}", path.display());
+    let target = fs::canonicalize(path).with_context(unreadable)?;
+    let as_named = std::path::absolute(path).with_context(unreadable)?;
+    // What is written before a `..` does not lead to the path.
+    let steps = as_named.ancestors();
+    let around_name = steps.take_while(|step| !step.ends_with(".."));
+    let folders = around_name.filter_map(Path::parent);
+    for folder in folders.chain(target.ancestors().skip(1)) {
+        let folder = fs::canonicalize(folder).with_context(unreadable)?;
+        // Further up, a file may be called a manifest for another reason.
+        let is_beside = !target.is_dir() && target.parent() == Some(&folder);
+        let is_description = if is_beside {
+            describes_export
+        } else {
+            dates_export
+        };
+        let has_one = || descriptions_in(&folder).any(|file| is_description(&file));
+        if *searched.entry(folder.clone()).or_insert_with(has_one) {
+            return Ok(Some(folder));
+        }
+    }
+    Ok(None)
+}
+
+/// The files of `folder` itself that are named as a manifest or a log may be.
+fn descriptions_in(folder: &Path) -> impl Iterator<Item = PathBuf> {
+    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+    let files = entries.map(|entry| entry.path());
+    files.filter(|file| !is_hidden(file) && (has_resources(file) || is_manifest(file)))
+}
+
+/// Adds the manifests and logs of the export in `home` to those of its files that were `named`.
+///
+/// Nothing says which files a manifest is about, so all of them must be named.
+fn with_description(home: &Path, mut named: Vec<PathBuf>) -> Result<Vec<PathBuf>> {
+    let known = BTreeSet::from_iter(named.iter().flat_map(fs::canonicalize));
+    let is_unnamed = |file: &PathBuf| !fs::canonicalize(file).is_ok_and(|it| known.contains(&it));
+    let mut folders = vec![home.to_owned()];
+    while let Some(folder) = folders.pop() {
+        let (descriptions, resources): (Vec<_>, Vec<_>) =
+            descriptions_in(&folder).partition(|file| describes_export(file));
+        if folder != home && !descriptions.is_empty() {
             continue;
         }
-        // Some downloads put the resources into a folder below the manifest.
-        let levels = if path.is_dir() { 1 } else { 2 };
-        // A symbolic link and its target may each lie beside the manifest.
-        let link = path
-            .is_symlink()
-            .then(|| std::path::absolute(path))
-            .transpose()?;
-        let places = Vec::from_iter(link.into_iter().chain([fs::canonicalize(path)?]));
-        for folder in places
-            .iter()
-            .flat_map(|place| place.ancestors().skip(1).take(levels))
-        {
-            ensure!(
-                !(searched.insert(folder.to_owned()) && has_description(folder)),
-                "the manifest or log in {} does not date {}, so --fhir-replace could remove newer \
-                 records. Name each export by the folder that has its manifest, or give the \
-                 export's own transactionTime with --as-of",
-                folder.display(),
-                path.display()
+        let mut needed = resources.iter().filter(|it| !begins_with_unused_type(it));
+        if let Some(file) = needed.find(|file| is_unnamed(file)) {
+            bail!(
+                "the manifest or log in {} may be about {} too, which is not named. Name that \
+                 folder, or give each export a folder of its own with its manifest",
+                home.display(),
+                file.display()
             );
         }
+        named.extend(descriptions.into_iter().filter(is_unnamed));
+        let entries = fs::read_dir(&folder);
+        let entries = entries.with_context(|| format!("cannot read {}", folder.display()))?;
+        let paths = entries.flatten().map(|entry| entry.path());
+        folders.extend(paths.filter(|path| path.is_dir() && !is_hidden(path)));
     }
-    Ok(())
-}
-
-fn has_description(folder: &Path) -> bool {
-    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
-    let mut files = entries.map(|entry| entry.path());
-    files.any(|file| (has_resources(&file) || is_manifest(&file)) && describes_export(&file))
+    ensure_one_export(&named)?;
+    Ok(named)
 }
 
 fn walk(folder: &Path, labels: &Path, files: &mut Vec<PathBuf>) -> Result<()> {

@@ -8,14 +8,14 @@ use anyhow::{Context, Result, bail, ensure};
 use tamsin_client::shapes::{SystemDeclaration, Systems as KnownSystems, Timestamp};
 use tamsin_client::{Client, retry};
 use tamsin_fhir::{
-    Doubt, Export, Fault, LabelsFile, Mapping, Naming, Skip, is_common_uri, read_export,
+    Doubt, Export, Fault, LabelsFile, Mapping, Naming, Skip, is_common_uri, read_export_as_of,
 };
 use tamsin_protocol::systems::{SHARED, UNCONFIRMED_A_SITE_MAX};
-use tamsin_records::{PatientId, Row, Stay};
+use tamsin_records::{PatientId, Stay};
 
 use super::charts::Assertions;
 use super::earlier_links;
-use super::exports::{ensure_no_time_is_hidden, ensure_whole, list_exports};
+use super::exports::{ensure_whole, list_exports};
 use super::ids::fix_forms;
 use super::overview;
 use crate::exit::Exit;
@@ -50,7 +50,7 @@ pub struct Args {
     fhir_id_system: Option<String>,
     /// Vouch that the export is the newest and has the whole of each labelled stay, so that it may
     /// change or remove any stored value of those stays. Never pass this with an increment alone
-    // Off by default. It lets a load correct values whose versions cannot show that they are newer;
+    // Off by default. It lets a load correct values whose exports are no longer at hand;
     // that gain was not measured. It is off because an increment, or an older export, would then
     // remove good values. Turn it on for one load of a full, fresh export. See
     // journal/whole-stays-from-fhir.md.
@@ -114,10 +114,8 @@ impl Args {
         )
         .await?;
         let exports = list_exports(paths, labels)?;
-        if self.fhir_replace && as_of.is_none() {
-            ensure_no_time_is_hidden(paths, &exports)?;
-        }
-        let mut export = read_export(&exports, &table, &mapping, &naming)?;
+        let assumed_ms = as_of.map(|time| time.0);
+        let mut export = read_export_as_of(&exports, &table, &mapping, &naming, assumed_ms)?;
         report_what_is_skipped(&export);
         ensure_whole(&export, self.fhir_partial, self.fhir_replace)?;
         ensure_usable(&export)?;
@@ -145,7 +143,6 @@ impl Args {
         }
         self.settle(&export.faults)?;
         let charts = Assertions::new(&export, as_of, &naming, &known)?;
-        charts.ensure_understood(site).await?;
         systems.extend(charts.systems());
         let charts = match fix_forms(site, &known, &systems).await? {
             Some(known) => Assertions::new(&export, as_of, &naming, &known)?,
@@ -401,11 +398,11 @@ fn report_what_is_skipped(export: &Export) {
 /// Stays without values would empty the stored ones, so an export that gives no value is refused.
 /// One that has neither labels nor Observations only brings links.
 fn ensure_usable(export: &Export) -> Result<()> {
-    let mut rows = export.stays.iter().flat_map(|stay| &stay.rows);
+    let has_had_values = export.provenance.iter().any(|it| !it.states.is_empty());
     let is_only_links =
         export.stays.is_empty() && !export.skipped.contains_key(&Skip::UnlabelledObservation);
     ensure!(
-        is_only_links || rows.any(Row::has_values),
+        is_only_links || has_had_values,
         "no Observation was usable, so nothing was loaded or removed. Each must name a labelled \
          encounter as Encounter/ID. If every value was skipped for its code, add your codes to \
          fhir.toml, and name it with --fhir-mapping. If this is an increment, name the full export \

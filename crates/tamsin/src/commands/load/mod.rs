@@ -53,8 +53,8 @@ const UNFINISHED: &str = "the load is unfinished; it is safe to run again";
 /// refuses a large load whose labels or units are grossly implausible.
 ///
 /// FHIR exports must add up to whole stays, so name the full export and then every increment since,
-/// oldest first. A stay that would change a stored value without the exports that gave that value
-/// is left as it was, and the command fails.
+/// oldest first. A stay is replaced only by exports that are provably newer. Any other is left as it
+/// was, and the command fails.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   tamsin load net/site-1 icu.parquet training_setA/

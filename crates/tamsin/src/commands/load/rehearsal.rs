@@ -175,17 +175,6 @@ impl<'a> Rehearsal<'a> {
     }
 }
 
-/// Whether the site runs d5d8d780, which refuses even the check of an empty table as malformed.
-///
-/// No check of charts could tell, since that release ignores the parameter there and stores them.
-pub async fn runs_previous_release(site: &Client) -> Result<bool> {
-    let header = Bytes::from(CsvWriter::new(Vec::new(), site.columns(), false)?.finish()?);
-    match retry(PATIENCE, || site.check_load(Format::Csv, header.clone())).await {
-        Err(error) if error.is_transient() => Err(error.into()),
-        outcome => Ok(outcome.is_err_and(|error| error.status() == Some(400))),
-    }
-}
-
 /// The number in a refusal that begins like `row 7:`.
 fn leading_row(detail: &str) -> Option<u64> {
     let (number, _) = detail.strip_prefix("row ")?.split_once(':')?;

@@ -2,25 +2,25 @@
 //!
 //! An hour's record is worked out from all of the hour's observations, and its label from the whole
 //! stay. A site keeps neither the observations' ids nor their times, so it cannot merge an
-//! increment. It is sent each hour's versions instead, and refuses a stay that would change a value
-//! whose past they do not show.
+//! increment. It is told what each export says of the stay instead, and takes the stay only if those
+//! exports are provably newer than the ones that it has.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use tamsin_client::shapes::{LoadReply, StaysOptions};
+use tamsin_client::shapes::{LoadReply, StaysOptions, Timestamp};
 use tamsin_client::{Client, retry};
-use tamsin_fhir::{Export, StayTimes};
-use tamsin_records::Stay;
+use tamsin_fhir::Export;
+use tamsin_records::{Series, Stay};
 
 use super::add;
 use crate::progress;
 use crate::target::PATIENCE;
 
-/// A request ends with the first stay that takes it past this many rows.
-const REQUEST_ROWS: u64 = 50_000;
+/// A request ends with the first stay that takes it past this many rows and statements.
+const REQUEST_ITEMS: usize = 50_000;
 const LINES_SHOWN: usize = 20;
 
 /// The lines, in the file of labels, of the stays that the site refused.
@@ -31,19 +31,19 @@ pub struct Refused {
     under_another_patient: BTreeSet<usize>,
 }
 
-/// Stays of the same times, which are sent together.
+/// Stays of the same time, which are sent together.
+#[derive(Default)]
 struct Request {
-    times: Option<StayTimes>,
+    time_ms: Option<u64>,
     stays: Vec<Stay>,
+    series: Series,
     /// The stays' lines, by their first rows in the request.
     lines: BTreeMap<u64, usize>,
     rows: u64,
+    items: usize,
 }
 
 /// Sends each stay as of its own time.
-///
-/// A replacement removes what the stay lacks, so it counts only as of when the stay was last whole.
-/// If something in it is newer, the stay is then sent again under that time, to keep older exports out.
 pub async fn upload(
     site: &Client,
     export: Export,
@@ -52,24 +52,20 @@ pub async fn upload(
     let (mut total, mut values_removed, mut refused) =
         (LoadReply::default(), 0, Refused::default());
     let bar = progress::bar("stays loaded", Some(export.stays.len() as u64));
-    let send = async |stays: &[Stay], values_as_of, replace| {
-        let options = StaysOptions {
-            replace,
-            values_as_of,
-            ..options
-        };
-        retry(PATIENCE, || site.load_whole_stays(stays, options)).await
-    };
     for Request {
-        times,
+        time_ms,
         stays,
+        series,
         lines,
         ..
     } in requests(export)
     {
-        let (newest, whole) = times.map(|it| (it.newest.into(), it.whole.into())).unzip();
-        let judged = if options.replace { whole } else { newest };
-        let reply = send(&stays, judged, options.replace).await?;
+        let options = StaysOptions {
+            values_as_of: time_ms.map(Timestamp),
+            ..options
+        };
+        let send = || site.load_exported_stays(&stays, series.clone(), options);
+        let reply = retry(PATIENCE, send).await?;
         total = add(total, reply.records);
         values_removed += reply.values_removed;
         for row in &reply.refused {
@@ -83,11 +79,6 @@ pub async fn upload(
             kind.insert(*lines.get(row).context("the site refused an unknown stay")?);
         }
         bar.inc(stays.len() as u64);
-        if judged != newest && reply.refused.len() < stays.len() {
-            let stored =
-                std::iter::zip(stays, lines.keys()).filter(|(_, row)| !reply.refused.contains(row));
-            send(&Vec::from_iter(stored.map(|(stay, _)| stay)), newest, false).await?;
-        }
     }
     bar.finish_and_clear();
     if values_removed > 0 {
@@ -97,27 +88,32 @@ pub async fn upload(
 }
 
 /// The newest go first, so that a time which the site refuses is refused before anything is stored.
-fn requests(mut export: Export) -> Vec<Request> {
-    for (stay, days) in std::iter::zip(&mut export.stays, &export.dates) {
-        if stay.admitted.is_some() && stay.records_that_count() > 0 {
-            stay.show_dates(days);
-        }
-    }
-    let stays = std::iter::zip(export.stays, export.label_lines);
-    let mut stays = Vec::from_iter(std::iter::zip(export.times, stays));
-    stays.sort_by_key(|(times, _)| Reverse(*times));
+fn requests(export: Export) -> Vec<Request> {
+    let stays = export.stays.into_iter().zip(export.provenance);
+    let mut stays = Vec::from_iter(
+        export
+            .times_ms
+            .into_iter()
+            .zip(stays.zip(export.label_lines)),
+    );
+    stays.sort_by_key(|(time_ms, _)| Reverse(*time_ms));
     let mut requests = Vec::<Request>::new();
-    for (times, (stay, line)) in stays {
+    for (time_ms, ((stay, provenance), line)) in stays {
         let mut request = requests
-            .pop_if(|last| last.rows <= REQUEST_ROWS && last.times == times)
-            .unwrap_or(Request {
-                times,
-                stays: Vec::new(),
-                lines: BTreeMap::new(),
-                rows: 0,
+            .pop_if(|last| last.items <= REQUEST_ITEMS && last.time_ms == time_ms)
+            .unwrap_or_else(|| {
+                let mut request = Request {
+                    time_ms,
+                    ..Request::default()
+                };
+                request.series.times_ms.clone_from(&export.export_times_ms);
+                request
             });
         request.lines.insert(request.rows + 1, line);
         request.rows += stay.rows.len() as u64;
+        request.items += stay.rows.len() + provenance.statements.len() + provenance.corrected.len();
+        let encounter = stay.encounter.clone();
+        request.series.stays.insert(encounter, provenance);
         request.stays.push(stay);
         requests.push(request);
     }
@@ -126,11 +122,10 @@ fn requests(mut export: Export) -> Vec<Request> {
 
 impl Refused {
     pub fn ensure_none(&self, labels: &Path) -> Result<()> {
-        let blind = "they would change or remove values or dates that the site has from exports which \
-            were not named, as an increment alone or an older export would. Name the full export and \
-            then every increment since, oldest first. If what you named is whole and is the newest, \
-            pass --fhir-replace. A value that --fhir-replace has changed needs that flag to change \
-            again";
+        let blind = "the named exports do not continue those that the site has them from, and may be an \
+            increment alone or an older export. Name the full export and then every increment since, \
+            each with its manifest. If what you named is whole and is the newest, pass --fhir-replace. \
+            An export without a manifest also needs its time as --as-of, if the stored ones had a time";
         let moved = "the site has had these encounters under other patients, and never moves a \
             stay, since erasing the new patient would not reach what the former one's copy left. \
             Take them out of the labels, and see \"Later exports\" in the guide to EHR integration";

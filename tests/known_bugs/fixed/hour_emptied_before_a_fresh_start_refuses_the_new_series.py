@@ -1,15 +1,7 @@
-"""A wrong pulse is retracted. The hospital later starts afresh with a full export and `--fhir-replace`,
-which changes nothing. The next increment has the right pulse for that hour, charted late.
-The stay is refused on this night and on all later ones, with all its new hours, although the whole new
-series is named.
+"""A wrong pulse is retracted, and the hospital later starts afresh with `--fhir-replace`. By promise 126, the next increment
+must be able to give that hour its right pulse.
 
-Promise 126; ehr-integration.md: only "a value that this flag has changed or removed needs the flag to
-change again".
-Cause: `Chart::revise` (store/src/history.rs, ff0de9ef) restarts a cell's count only if `old.is_some()`,
-so an emptied cell keeps the former series' count.
-Right: a dated replacement restarts the count of an empty cell too.
-
-d5d8d780 has it too. With `control`, the former series goes on instead."""
+With `control`, the former series goes on instead."""
 
 import sys
 

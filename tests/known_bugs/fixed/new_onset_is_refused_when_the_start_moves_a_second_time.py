@@ -1,8 +1,5 @@
 """An onset that the site has never had must load although the stay's start moves for the second time (promise 126).
 
-The start moves by an hour, which leaves the unchanged onset's hour among the former onsets. The start then moves again,
-and the onset is corrected for the first time. `Changes::had_replaced_onset` counts it from the stored start, finds that
-hour, and refuses the stay with its new results. An hour that only a move has left behind should not count as replaced.
 With `control`, the start moves only once."""
 
 import sys

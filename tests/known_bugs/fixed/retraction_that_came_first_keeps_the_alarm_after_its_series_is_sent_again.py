@@ -1,15 +1,8 @@
-"""Anna is admitted just before the nightly export, and her only reading so far is `entered-in-error`. The
-next increment has her real readings. The disk is lost, and the job sends the very same series again.
-The site has all that was confirmed, but `records_missing` stays true until a write-off. So it is if her
-Encounter was cancelled when first loaded, and reinstated later (`encounter`).
+"""Anna's only reading in the first export is `entered-in-error`, and the next increment has her real ones. The disk is lost.
+By promises 33 and 171, sending the same series again must end `records_missing`. With `encounter`, her Encounter was
+cancelled at first, and reinstated later.
 
-Promises 33 and 171; none of the runbook's exceptions applies.
-Cause: `Past::take_rows` (fhir/src/past.rs) withdraws a made-up hour 0 only while the stay has no values.
-The site keeps that as a removed hour in the checksum for good, and a resend's empty hour 0 does not bring
-it back.
-Right: the alarm ends, as it does with `control`, where the first night's load is left out.
-
-d5d8d780 has it too."""
+With `control`, the first night's load is left out."""
 
 import shutil
 import sys

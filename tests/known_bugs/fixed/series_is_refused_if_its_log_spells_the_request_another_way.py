@@ -1,8 +1,4 @@
-"""A whole series is refused as partial if its log lies apart from the manifests and spells the request in another way.
-The log has `_since` among its `requestParameters`, and the manifest has it in its URL.
-
-It breaks promise 126. `shares_a_request` in fhir/src/download.rs compares the two texts, although `LogDetail::request` has
-itself escaped every dash of the one. It would be right to compare the paths and the decoded parameters.
+"""A series must load although a log that lies apart from its manifests spells the request in another way (promise 126).
 
 With `control`, the log quotes the manifest's very text."""
 

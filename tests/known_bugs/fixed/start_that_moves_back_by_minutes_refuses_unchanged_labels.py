@@ -1,13 +1,7 @@
-"""The time of an admission is changed by twenty minutes, and changed back the next day. The labels never
-change. From then on each night's load refuses the stay as outdated, with all its new hours.
+"""The time of an admission is changed by twenty minutes, and changed back the next day. The labels never change, so by
+promise 126 each night's series must load.
 
-Promise 126 (only the newest version counts); cfde9ccc meant to let labels follow a start that moves.
-Cause: readings that are charted hourly stay in their hours, and only the onset's hour moves.
-`do_labels_follow_values` (store/src/intake/mod.rs) wants an hour in which both change, and `add_versions`
-drops a version that differs only in its label.
-Right: take the stay, as when the start moves by two hours, which is the `control`.
-
-d5d8d780 has it too."""
+With `control`, the start moves by two hours."""
 
 import sys
 

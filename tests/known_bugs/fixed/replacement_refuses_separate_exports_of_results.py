@@ -1,8 +1,5 @@
-"""Vital signs and laboratory results are exported apart, and loaded. The same vital signs and a newer laboratory export are then refused under `--fhir-replace`.
-
-It breaks promise 126.
-The cause is that a site keeps only the time of a stay's newest export, while a replacement counts as of its oldest (crates/tamsin/src/commands/load/stays.rs).
-It would be right to take the newest export of each kind.
+"""Vital signs and laboratory results are exported apart, and loaded. By promise 126, the same vital signs and a newer
+laboratory export must then load under `--fhir-replace`.
 
 With `control`, the vital signs are exported again too."""
 

@@ -1,11 +1,5 @@
-"""A parent folder of two full exports is read as one old export if their requests differ at all (promise 126).
-
-The second export also asks for Locations. Both are loaded by their parent folder, and get the first one's time. The
-first then removes the newer record under `--fhir-replace`, and exits with 0. With `until`, they differ in `_until`, and
-with `group` in their Group.
-
-`exports_among` in fhir/src/folders.rs splits a folder only if its requests differ in `_since`, or if the very same text
-was asked at two times. It would be right to keep dated exports of the same results apart however they were asked for.
+"""Two full exports whose requests differ are loaded by their parent folder. By promise 126, the first must then remove no
+newer record under `--fhir-replace`. They differ in their types, with `until` in `_until`, and with `group` in their Group.
 
 With `control`, the two folders are named one by one."""
 

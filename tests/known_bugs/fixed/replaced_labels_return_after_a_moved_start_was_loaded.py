@@ -1,11 +1,6 @@
-"""An onset is corrected from hour 12 to hour 16. An increment that moves the stay's start by two hours is then
-loaded with those labels. A later run with the OLD labels exits with 0, and the replaced onset is back.
+"""An onset is corrected, and an increment then moves the stay's start. By promise 126, the old labels must still be refused.
 
-It breaks promise 126.
-The cause is that `former_onsets` (store/src/times.rs) are hours from a start that the site does not keep.
-It would be right to refuse the stay.
-
-d5d8d780 has it too. With `control`, the start does not move."""
+With `control`, the start does not move."""
 
 import sys
 

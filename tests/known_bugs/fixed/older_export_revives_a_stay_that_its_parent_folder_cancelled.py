@@ -1,9 +1,6 @@
-"""An older export must not bring back a stay that a newer one in the same folder has cancelled (promise 126).
+"""An older export must not bring back a stay that a newer one in the same parent folder has cancelled (promise 126).
 
-Two full exports with different requests are loaded by their parent folder. In the second, one Encounter is entered in
-error, and its results are gone. The first is then loaded with `--fhir-replace`, and the stay is back.
-`Past::times` dates a result by its own folder, but an Encounter's retraction by the earliest folder of the export.
-It should date both by their own. With `control`, the two folders are named one by one."""
+With `control`, the two folders are named one by one."""
 
 import sys
 

@@ -1,9 +1,6 @@
-"""An export of Patients alone corrects Anna's sex, and is loaded after the full export.
-The full export is then loaded alone with `--fhir-replace`. That exits with 0, and her stay has the wrong sex again.
+"""An export of Patients alone corrects Anna's sex. By promise 126, the earlier full export must not undo that, even with `--fhir-replace`.
 
-It breaks promise 126 (an older export never replaces a newer one, even with that flag).
-The cause is that a stay has one time at its site, and an export of Patients must not make its results newer.
-It would be right to refuse the stay. Release d5d8d780 does not have it. With `control`, the later export is a full one."""
+With `control`, the later export is a full one."""
 
 import json
 import sys

@@ -1,8 +1,5 @@
-"""Release d5d8d780 has loaded a full export and a later export of Patients. After the upgrade, the same series with a corrected label is refused as outdated.
-
-It breaks promise 126.
-The cause is that this release gave each stay the time of the last export, while now only exports of results count (crates/fhir/src/past.rs).
-It would be right to take the correction.
+"""Release d5d8d780 has loaded a full export and a later export of Patients. By promise 126, the same series must be able to
+correct a label after the upgrade.
 
 With `control`, this release makes the first load too."""
 

@@ -1,8 +1,5 @@
-"""An old export has its files in `data`, a symbolic link beside its manifest. Named as `data/` under `--fhir-replace`, it removes a
-newer record and exits with 0. With `file`, a file in that folder is named.
-
-It breaks promise 126. `ensure_no_time_is_hidden` in tamsin/src/commands/load/exports.rs searches around the path as given only if
-its last part is a link and has no slash after it. It would be right to search there always.
+"""An old export has its files in `data`, a symbolic link beside its manifest. By promise 126, it must remove no newer record
+when it is named as `data/` under `--fhir-replace`. With `file`, a file in that folder is named.
 
 With `control`, the folder is no link."""
 
