@@ -1,5 +1,7 @@
 # A restore of every node loses records without an alarm
 
+**Fixed since:** see [the later design](the-log-lies-with-the-trail.md). The rest of this page describes the earlier one.
+
 **Found by** an independent test of the operator's tools at 06b20d1d.
 
 **How it shows.** After a backup, a hospital loaded one patient and erased another. Every node was then rebooted and restored. The site brought the erasure back from its trail, but did not say `records_missing`.
@@ -16,4 +18,4 @@
 
 A site whose trail has no lost erasure raises no alarm. Its other events beyond the ledger's mark are no proof, since a crash leaves such events too. Going by them would make a hospital unsure after an ordinary restore beside a sound ledger. A proof would need the ledger's head in the trail, which changes a stored format.
 
-**The test.** [One script](../tests/known_bugs/fixed/restore_of_every_node_loses_records_without_an_alarm.py) demands the alarm, and failed before the fix. [Another](../tests/known_bugs/ledger/restore_of_every_node_raises_no_alarm_without_a_lost_erasure.py) shows what is left, as an expected failure.
+**The test.** [One script](../tests/known_bugs/fixed/restore_of_every_node_loses_records_without_an_alarm.py) demands the alarm, and failed before the fix. [Another](../tests/known_bugs/fixed/restore_of_every_node_raises_no_alarm_without_a_lost_erasure.py) shows what is left, as an expected failure.

@@ -1,4 +1,6 @@
-# A restore of every node undoes a removal (open)
+# A restore of every node undoes a removal
+
+**Fixed since:** see [the later design](the-log-lies-with-the-trail.md). The rest of this page describes the earlier one.
 
 **Found by.** An independent test of restores, as a lead. We reproduced it on real processes.
 
@@ -13,4 +15,4 @@ But a removed hospital's trail is never compared with the ledger. So [its erasur
 
 **What else is left.** The other decisions since the backup are lost in the same way. By reading, a restored hospital's trail also goes unheard if its removal survives at another node, and its requests do not. We have not run that.
 
-**The test.** [Its script](../tests/known_bugs/ledger/restore_of_every_node_undoes_a_removal.py) is an expected failure. It replaces the test of the undone fix.
+**The test.** [Its script](../tests/known_bugs/fixed/restore_of_every_node_undoes_a_removal.py) is an expected failure. It replaces the test of the undone fix.

@@ -1,5 +1,7 @@
 # A restored erasure lost its hospital and its time
 
+**Fixed since:** see [the later design](the-log-lies-with-the-trail.md). The rest of this page describes the earlier one.
+
 **Found by.** An independent test of restores.
 
 **How it showed.** Every node was restored, and a holder's trail brought an erasure back. It counted as the holder's request, and its 72 hours began again. The hospital that had taken it showed its case only under `later_requests`.
@@ -15,4 +17,4 @@
 **What is left.** The erasure is fenced, purged and completed again, and has the times of those later steps, since the restore had brought the records back. A line has no voucher if it was written by an earlier release, under one, or by a removed hospital. Its erasure is then a new request, as before.
 
 **The test.** `test_a_restored_erasure_keeps_its_hospital_its_asker_and_its_time` in `tests/test_restored_trails.py`, which failed before the fix, and `vouchers` in `crates/protocol/tests/leader`.
-[A script](../tests/known_bugs/reports/erasure_from_a_trail_gets_new_times.py) shows the new times, as an expected failure.
+[A script](../tests/known_bugs/fixed/erasure_from_a_trail_gets_new_times.py) shows the new times, as an expected failure.

@@ -1,5 +1,7 @@
 # A restored linked id is a request in another hospital's name
 
+**Fixed since:** see [the later design](the-log-lies-with-the-trail.md). The rest of this page describes the earlier one.
+
 **Found by.** An independent test of restores.
 
 **How it showed.** A hospital asked once for a patient with charts at two others. After a restore of every node, its export had two requests. If the link was lost too, and its hospital hung, the erasure completed without that holder.
@@ -8,4 +10,4 @@
 
 **What was weighed.** The voucher would have to say that, and whether the request had further ids. That changes a message, and has not been built.
 
-**The test.** [Its script](../tests/known_bugs/drafts/restored_linked_id_is_a_request_in_another_hospitals_name.py) is an expected failure.
+**The test.** [Its script](../tests/known_bugs/fixed/restored_linked_id_is_a_request_in_another_hospitals_name.py) is an expected failure.

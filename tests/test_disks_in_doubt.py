@@ -3,7 +3,6 @@
 import os
 import shutil
 from collections.abc import Callable
-from itertools import count
 from pathlib import Path
 
 from federation import Federation, eventually, tamsin
@@ -144,7 +143,7 @@ def test_a_witness_does_not_vouch_for_a_disk_that_has_since_run_on_another_machi
     assert [net.persist(site, "/v1/status")["records_missing"] for site in net.sites] == [True, False, False]
 
 
-def test_requests_that_only_the_trail_remembers_are_made_again_or_named(
+def test_requests_come_back_from_the_log_that_lies_with_the_trail(
     federation: Callable[..., Federation], tmp_path: Path
 ) -> None:
     net = federation(1).start()
@@ -153,14 +152,7 @@ def test_requests_that_only_the_trail_remembers_are_made_again_or_named(
         net.kill(node)
         shutil.copytree(net.folder / node / "data", tmp_path / node, ignore=shutil.ignore_patterns("office"))
     net.start()
-    cases = (f"CASE-{number}" for number in count())
-
-    def ask() -> list[dict] | None:
-        """A case that has once been refused is not named as lost, so each attempt has its own."""
-        request = {"patient_ids": ["patient", "elsewhere"], "reference": next(cases)}
-        return net.call("site-1", "/v1/erasures", json=request).json().get("erasures")
-
-    held, unheld = (receipt["id"] for receipt in eventually(ask))
+    held, unheld = net.erase("site-1", ["patient", "elsewhere"], "complete")
 
     def has_noted(action: str) -> list[str]:
         events = net.persist("site-1", "/v1/audit-trail/latest")["events"]
@@ -173,12 +165,8 @@ def test_requests_that_only_the_trail_remembers_are_made_again_or_named(
         shutil.rmtree(net.folder / node / "data")
         shutil.copytree(tmp_path / node, net.folder / node / "data")
     net.start()
-    assert eventually(lambda: has_noted("erasures_restored")) == [held]
-    assert has_noted("requests_lost") == [unheld]
-    eventually(lambda: net.persist("site-1", f"/v1/erasures/{held}")["state"] == "complete")
-
-    net.kill("site-1")
-    net.start("site-1")
-    eventually(lambda: "requests_lost" in (net.call("site-1", "/v1/status").json()["trouble"] or ""))
-    net.erase("site-1", ["elsewhere"])
-    eventually(lambda: net.call("site-1", "/v1/status").json()["trouble"] is None)
+    for erasure in (held, unheld):
+        assert net.persist("site-1", f"/v1/erasures/{erasure}")["state"] == "complete"
+    net.settle()
+    status = net.persist("site-1", "/v1/status")
+    assert status["records"] == 8 and status["trouble"] is None

@@ -1,4 +1,4 @@
-"""Every node goes back to the night before, and only a site's audit trail remembers what came later."""
+"""Every node goes back to the night before. The recovery logs lie with the audit trails, so nothing is lost but records."""
 
 import json
 import shutil
@@ -9,6 +9,13 @@ from typing import Any
 import pytest
 from federation import Federation, eventually, tamsin
 
+PAIR = {"links": [["patient", "other"]]}
+TRIPLE = {"links": [["patient", "alias", "other"]]}
+OTHERS_PAIRS = {"links": [["patient", "other"], ["alias", "other"]]}
+TOO_LONG = {"links": PAIR["links"] + [["frequent", f"chart-{number}"] for number in range(70)]}
+NUMBER = "national|4817263"
+IDS = ["patient", "alias", "other", "erased", NUMBER]
+
 
 def back_up(net: Federation, backups: Path) -> None:
     for node in net.nodes:
@@ -17,33 +24,38 @@ def back_up(net: Federation, backups: Path) -> None:
     net.start()
 
 
-def restore(
-    net: Federation,
-    backups: Path,
-    *,
-    merges_trail_late: bool = False,
-    again: bool = False,
-    keeps_trail_in_place: bool = False,
-) -> None:
-    office = net.folder / "site-1/data/office"
+def put_back(net: Federation, backups: Path) -> dict[str, Path]:
+    """Reboots every machine, and gives it its backup in place of its data. Returns the sites' present trails."""
     net.close()
-    trail = shutil.move(office, backups / "trail")
+    present = backups / f"present-{len(list(backups.iterdir()))}"
+    present.mkdir()
     for node in net.nodes:
-        shutil.rmtree(net.folder / node / "data")
+        shutil.move(net.folder / node / "data", present / node)
         shutil.copytree(backups / node, net.folder / node / "data")
-    if merges_trail_late:
-        net.start().erase("site-1", ["meanwhile"])
-        eventually(lambda: net.persist("site-1", "/v1/audit-trail/latest")["is_witnessed"])
-        net.settle()
-        for node in net.nodes:
-            net.kill(node)
-    if again:
-        shutil.rmtree(office.parent)
-        shutil.copytree(backups / "site-1", office.parent)
-    if keeps_trail_in_place:
-        shutil.rmtree(office)
-    shutil.move(trail, office if keeps_trail_in_place else office / "restored-1")
+    return {site: present / site / "office" for site in net.sites}
+
+
+def keep_trails(net: Federation, trails: dict[str, Path]) -> None:
+    """Leaves each trail in place with the backup's inside it, as the runbook of 58204880 does."""
+    for site, trail in trails.items():
+        office = net.folder / site / "data/office"
+        shutil.move(office, trail / "restored-1")
+        shutil.move(trail, office)
+
+
+def add_trail(net: Federation, site: str, trail: Path, name: str = "restored-2") -> None:
+    shutil.copytree(trail, net.folder / site / "data/office" / name)
+
+
+def restore(net: Federation, backups: Path) -> None:
+    keep_trails(net, put_back(net, backups))
     net.start()
+
+
+def with_mirror(net: Federation) -> Federation:
+    settings = net.folder / "site-1/site.toml"
+    settings.write_text(f'mirror = "{net.folder / "mirror"}"\n' + settings.read_text())
+    return net
 
 
 def noted(net: Federation, action: str) -> list[str]:
@@ -55,222 +67,215 @@ def erasure_of(net: Federation, patient: str) -> dict[str, Any]:
     return net.persist("site-1", "/v1/erasures/find", json={"patient_ids": [patient]})["erasures"][0] or {}
 
 
-def trouble(net: Federation) -> str:
-    return net.call("site-1", "/v1/status").json()["trouble"] or ""
+def trouble(net: Federation, site: str = "site-1") -> str:
+    return net.call(site, "/v1/status").json()["trouble"] or ""
 
 
-@pytest.mark.parametrize("is_chart_lost", [False, True])
-def test_a_restored_erasure_does_not_ask_for_a_mistyped_number_by_name(
-    federation: Callable[..., Federation], tmp_path: Path, is_chart_lost: bool
+def bearer(net: Federation, site: str, name: str, role: str) -> dict[str, str]:
+    token = tamsin("token", "create", net.folder / site, name, "--role", role).strip()
+    return {"Authorization": f"Bearer {token}"}
+
+
+def chart(day: int, **fields: object) -> dict[str, object]:
+    return {"charts": [{"id": "patient", "updated_at": f"2025-01-0{day}T00:00:00Z", **fields}]}
+
+
+# Each call is a sender, a route and a body. The backup is made at `None`.
+HISTORIES: dict[str, list[tuple[str, str, object] | None]] = {
+    "a link": [None, ("officer", "links", PAIR)],
+    "a withdrawal": [("officer", "links", TRIPLE), None, ("officer", "links/withdraw", OTHERS_PAIRS)],
+    "a list and the withdrawal of a part": [
+        None,
+        ("officer", "links", TRIPLE),
+        ("officer", "links/withdraw", OTHERS_PAIRS),
+    ],
+    "a restoration": [
+        ("officer", "links", PAIR),
+        ("officer", "links/withdraw", PAIR),
+        None,
+        ("officer", "links?restore=true", PAIR),
+    ],
+    "a restoration elsewhere and a second withdrawal": [
+        ("officer", "links", PAIR),
+        ("officer", "links/withdraw", PAIR),
+        None,
+        ("stranger", "links?restore=true", PAIR),
+        ("officer", "links/withdraw", PAIR),
+    ],
+    "a refused restoration": [
+        ("officer", "links", PAIR),
+        None,
+        ("officer", "links/withdraw", PAIR),
+        ("officer", "links?restore=true", TOO_LONG),
+    ],
+    "a refused withdrawal": [
+        None,
+        ("officer", "links", PAIR),
+        ("officer", "links/withdraw", {"links": [*PAIR["links"], ["erased", "somebody"]]}),
+    ],
+    "a feed's withdrawal beside an officer's link": [
+        ("feed", "links", PAIR),
+        None,
+        ("officer", "links", PAIR),
+        ("feed", "links/withdraw", PAIR),
+    ],
+    "a feed's withdrawal from its longer list": [
+        None,
+        ("feed", "links", TRIPLE),
+        ("feed", "links/withdraw", OTHERS_PAIRS),
+    ],
+    "an undone merge": [
+        ("officer", "charts", chart(1, merged=["alias", "other"])),
+        None,
+        ("officer", "charts", chart(2, merged=["alias"])),
+    ],
+    "an outdated chart": [
+        ("officer", "charts", chart(2, merged=["other"])),
+        None,
+        ("officer", "charts", chart(1)),
+    ],
+    "a corrected date of birth": [
+        ("officer", "charts", chart(1, numbers=[NUMBER], birth_date="1950-03-04")),
+        ("stranger", "charts", {"charts": [{"id": "other", "numbers": [NUMBER], "birth_date": "1950-03-04"}]}),
+        None,
+        ("officer", "charts", chart(2, numbers=[NUMBER], birth_date="1988-07-22")),
+    ],
+    "an erasure with its links": [
+        None,
+        ("officer", "links", PAIR),
+        ("stranger", "erasures?wait=complete", {"patient_ids": ["patient"], "reference": "DSR-1"}),
+    ],
+}
+
+
+@pytest.mark.parametrize("history", HISTORIES)
+def test_a_restore_of_every_node_changes_nobodys_links_or_erasure(
+    federation: Callable[..., Federation], tmp_path: Path, history: str
 ) -> None:
-    net, number = federation(1).start(), "national|4817263"
+    def shown() -> list[object]:
+        asked = {"patient_ids": IDS}
+        previews = net.persist("site-1", "/v1/erasures/preview", json=asked)["patients"]
+        erasures = net.persist("site-2", "/v1/erasures/find", json=asked)["erasures"]
+        fields = ("state", "identifiers", "reference", "requested_by", "accepted_at", "completed_at")
+        return [previews, [[(erasure or {}).get(field) for field in fields] for erasure in erasures]]
+
+    net = federation(2, "--lease", "2s")
+    senders = {
+        "officer": ("site-1", {}),
+        "feed": ("site-1", bearer(net, "site-1", "feed", "load")),
+        "stranger": ("site-2", {}),
+    }
+    net.start().load("site-1", IDS[:3])
     tamsin("systems", "declare", net.folder / "site-1", "national")
-    net.load("site-1", ["anna", "other"])
-    if is_chart_lost:
-        back_up(net, tmp_path)
-    net.persist("site-1", "/v1/charts", json={"charts": [{"id": "anna", "numbers": [number]}]})
-    if not is_chart_lost:
-        back_up(net, tmp_path)
-    net.erase("site-1", ["anna"], wait="complete")
-    eventually(lambda: noted(net, "patients_erased") and noted(net, "linked_identifiers_erased"))
+    net.erase("site-1", ["erased"], "complete")
+    for call in HISTORIES[history]:
+        if call is None:
+            back_up(net, tmp_path)
+            continue
+        (site, headers), route, body = senders[call[0]], f"/v1/{call[1]}", call[2]
+        eventually(lambda: net.call(site, route, json=body, headers=dict(headers)).status_code != 503)
+    before = shown()
     restore(net, tmp_path)
-    eventually(lambda: "erasures_restored" in net.call("site-1", "/v1/audit-trail/latest").text)
-    eventually(lambda: erasure_of(net, number).get("state") == "complete")
+    net.settle()
+    assert shown() == before
 
-    def load() -> int:
-        table = f"patient_id,encounter_id,hour,HR,SepsisLabel\n{number},1,1,80,0\n"
-        reply = net.call("site-1", "/v1/records", data=table, headers={"Content-Type": "text/csv"})
-        return reply.status_code != 503 and reply.status_code
 
-    assert eventually(load) == 422
-    certificate = net.persist("site-1", f"/v1/erasures/{erasure_of(net, number)['id']}/certificate")
+def test_a_restored_erasure_has_a_certificate_that_verifies(
+    federation: Callable[..., Federation], tmp_path: Path
+) -> None:
+    net = federation(2, "--lease", "2s").start()
+    net.load("site-1", ["patient", "kept"])
+    net.load("site-2", ["other"])
+    back_up(net, tmp_path)
+    net.persist("site-1", "/v1/links", json=PAIR)
+    (erasure,) = net.erase("site-2", ["patient"], "complete")
+    restore(net, tmp_path)
+    certificate = net.persist("site-2", f"/v1/erasures/{erasure}/certificate")
     (tmp_path / "certificate.json").write_text(json.dumps(certificate))
-    tamsin("verify", "--trust", net.folder / "site-1/trust.json", tmp_path / "certificate.json")
-    net.erase("site-1", [number], wait="complete")
-    assert eventually(load) == 200
-
-
-def test_lost_links_and_withdrawals_are_trouble_until_they_are_sent_again(
-    federation: Callable[..., Federation], tmp_path: Path
-) -> None:
-    net = federation(1).start()
-    wrong, right = {"links": [["patient", "stranger"]]}, {"links": [["anna", "anna-2"]]}
-    net.persist("site-1", "/v1/links", json=wrong)
-    back_up(net, tmp_path)
-    net.persist("site-1", "/v1/links/withdraw", json=wrong)
-    net.persist("site-1", "/v1/links", json=right)
-    restore(net, tmp_path)
-    eventually(lambda: "withdrawals_lost" in trouble(net) and "links_lost" in trouble(net))
-    for links in (right, wrong):
-        net.persist("site-1", "/v1/links", json=links)
-    assert "withdrawals_lost" in trouble(net) and "links_lost" not in trouble(net)
-    net.persist("site-1", "/v1/links/withdraw", json=wrong)
-    assert not trouble(net)
-
-
-@pytest.mark.parametrize(
-    ("asked_at", "merges_trail_late"), [("site-1", False), ("site-2", False), ("site-1", True)]
-)
-def test_a_link_whose_withdrawal_only_the_trail_remembers_leads_to_a_draft(
-    federation: Callable[..., Federation], tmp_path: Path, asked_at: str, merges_trail_late: bool
-) -> None:
-    net = federation(2).start()
-    net.load("site-2", ["patient", "alias", "stranger"])
-    index = {"links": [["patient", "alias", "stranger"]]}
-    net.persist("site-1", "/v1/links", json=index)
-    back_up(net, tmp_path)
-    wrong = [["stranger", "patient"], ["alias", "stranger"]]
-    net.persist("site-1", "/v1/links/withdraw", json={"links": wrong})
-    net.persist("site-1", "/v1/links", json=index)
-    restore(net, tmp_path, merges_trail_late=merges_trail_late)
-    if asked_at != "site-1":
-        net.erase("site-1", ["nobody"])
-    net.erase(asked_at, ["patient"], wait="fenced")
-    assert erasure_of(net, "alias") and not erasure_of(net, "stranger")
-    assert erasure_of(net, "patient")["drafts"]
-    assert net.persist(asked_at, "/v1/links", json=index)["withdrawn"] == [1]
-    assert not erasure_of(net, "stranger")
-
-
-@pytest.mark.parametrize("corrects_birth", [False, True])
-def test_a_lost_change_that_parted_two_charts_with_one_number_erases_no_twin(
-    federation: Callable[..., Federation], tmp_path: Path, corrects_birth: bool
-) -> None:
-    net, number = federation(2).start(), "national|4817263"
-    tamsin("systems", "declare", net.folder / "site-1", "national")
-
-    def send_charts() -> None:
-        for site, chart in [("site-1", "patient"), ("site-2", "twin")]:
-            charts = [{"id": chart, "numbers": [number], "birth_date": "1950-03-04"}]
-            net.persist(site, "/v1/charts", json={"charts": charts})
-
-    send_charts()
-    back_up(net, tmp_path)
-    if corrects_birth:
-        chart = {"id": "patient", "numbers": [number], "birth_date": "1988-07-22"}
-        net.persist("site-1", "/v1/charts", json={"charts": [chart]})
-    else:
-        net.persist("site-1", "/v1/links/withdraw", json={"links": [["twin", number]]})
-    restore(net, tmp_path)
-    net.erase("site-1", ["patient"])
-    send_charts()
-    assert not erasure_of(net, "twin")
-
-
-def test_a_merge_that_a_lost_correction_took_back_leads_to_a_draft(
-    federation: Callable[..., Federation], tmp_path: Path
-) -> None:
-    net = federation(1).start()
-    net.load("site-1", ["patient", "alias", "stranger"])
-    net.persist("site-1", "/v1/charts", json={"charts": [{"id": "patient", "merged": ["alias", "stranger"]}]})
-    back_up(net, tmp_path)
-    net.persist("site-1", "/v1/charts", json={"charts": [{"id": "patient", "merged": ["alias"]}]})
-    restore(net, tmp_path)
-    net.erase("site-1", ["patient"])
-    assert erasure_of(net, "alias") and not erasure_of(net, "stranger")
-    assert erasure_of(net, "patient")["drafts"]
-
-
-def test_an_old_trail_casts_no_doubt_on_what_a_whole_recovery_has_brought_back(
-    federation: Callable[..., Federation], tmp_path: Path
-) -> None:
-    net = federation(3, "--lease", "2s").start()
-    net.load("site-1", ["patient", "alias"])
-    net.settle()
-    net.persist("site-1", "/v1/charts", json={"charts": [{"id": "patient"}]})
-    for site, path in [("site-1", "/v1/links/withdraw"), ("site-2", "/v1/links?restore=true")]:
-        net.persist(site, path, json={"links": [["anna", "anna-2"]]})
-    back_up(net, tmp_path)
-    net.persist("site-1", "/v1/charts", json={"charts": [{"id": "patient", "merged": ["alias"]}]})
-    net.settle()
-    for node in ("hub-1", "site-1"):
-        net.kill(node)
-        shutil.rmtree(net.folder / node / "data")
-    shutil.copytree(tmp_path / "site-1", net.folder / "site-1/data")
-    net.start("hub-1", "site-1")
-    eventually(lambda: all("tamsin recover" in net.call(site, "/v1/status").text for site in net.sites))
-    for site in net.sites:
-        assert net.call(site, "/v1/recovery", json={}).status_code == 202
-    net.erase("site-1", ["patient"])
-    assert erasure_of(net, "alias") and "_lost" not in trouble(net)
-
-
-def test_a_link_that_only_the_trail_remembers_is_a_draft_until_it_is_sent_again(
-    federation: Callable[..., Federation], tmp_path: Path
-) -> None:
-    net = federation(1).start()
-    net.load("site-1", ["anna", "anna-2", "ben", "ben-2", "carl", "stranger"])
-    back_up(net, tmp_path)
-    index = [["anna", "anna-2"], ["ben", "ben-2"], ["carl", "stranger"]]
-    net.persist("site-1", "/v1/links", json={"links": index})
-    net.persist("site-1", "/v1/links/withdraw", json={"links": index[2:]})
-    refused = [["carl", f"other-{number}"] for number in range(70)]
-    assert net.call("site-1", "/v1/links", json={"links": refused}).status_code == 422
-    restore(net, tmp_path)
-    net.erase("site-1", ["anna"], wait="fenced")
-    assert erasure_of(net, "anna")["drafts"] and not erasure_of(net, "anna-2")
-    assert net.persist("site-1", "/v1/links", json={"links": index[1:]})["withdrawn"] == [2]
-    net.erase("site-1", ["ben", "carl"], wait="complete")
-    assert erasure_of(net, "ben-2")["state"] == "complete"
-    assert not erasure_of(net, "carl").get("drafts") and not erasure_of(net, "stranger")
-    assert erasure_of(net, "anna")["state"] == "fenced"
-    net.persist("site-1", "/v1/links", json={"links": index[:1]})
-    eventually(lambda: {erasure_of(net, id).get("state") for id in index[0]} == {"complete"})
-
-
-def test_a_link_that_was_restored_after_its_lost_withdrawal_is_followed(
-    federation: Callable[..., Federation], tmp_path: Path
-) -> None:
-    net, index = federation(1).start(), [["anna", "anna-2"], ["ben", "ben-2"]]
-    net.persist("site-1", "/v1/links", json={"links": index})
-    back_up(net, tmp_path)
-    net.persist("site-1", "/v1/links/withdraw", json={"links": index})
-    net.persist("site-1", "/v1/links?restore=true", json={"links": index[:1]})
-    restore(net, tmp_path)
-    eventually(lambda: "withdrawals_lost" in trouble(net))
-    net.persist("site-1", "/v1/links?restore=true", json={"links": index[1:]})
-    assert not trouble(net)
-    net.erase("site-1", ["anna", "ben"])
-    assert erasure_of(net, "anna-2") and erasure_of(net, "ben-2")
-
-
-@pytest.mark.parametrize("restores_again", [False, True])
-def test_a_trail_that_is_merged_after_the_first_start_still_restores_its_erasures(
-    federation: Callable[..., Federation], tmp_path: Path, restores_again: bool
-) -> None:
-    net = federation(1).start()
-    net.load("site-1", ["patient", "other"])
-    back_up(net, tmp_path)
-    erasures = net.erase("site-1", ["patient"])
-    eventually(lambda: noted(net, "patients_erased"))
-    restore(net, tmp_path, merges_trail_late=True, again=restores_again)
-    assert eventually(lambda: noted(net, "erasures_restored")) == erasures
-
-
-def test_a_lost_request_is_named_although_its_asker_once_got_no_confirmation(
-    federation: Callable[..., Federation], tmp_path: Path
-) -> None:
-    net = federation(1).start()
-    net.erase("site-1", ["first"])
-    net.kill("hub-1")
-    assert net.call("site-1", "/v1/erasures", json={"patient_ids": ["refused"]}).status_code == 503
-    net.start("hub-1").erase("site-1", ["refused"])
-    back_up(net, tmp_path)
-    erasures = net.erase("site-1", ["elsewhere"])
-    restore(net, tmp_path)
-    assert eventually(lambda: noted(net, "requests_lost")) == erasures
-
-
-def test_a_holder_that_restores_an_erasure_does_not_say_that_its_trail_has_lost_the_request(
-    federation: Callable[..., Federation], tmp_path: Path
-) -> None:
-    net = federation(2).start()
-    net.load("site-1", ["patient", "other"])
-    back_up(net, tmp_path)
-    erasures = net.erase("site-2", ["patient"])
-    eventually(lambda: noted(net, "patients_erased"))
-    restore(net, tmp_path)
-    assert eventually(lambda: noted(net, "erasures_restored")) == erasures
-    (later,) = net.erase("site-2", ["other"])
-    eventually(lambda: later in noted(net, "patients_erased"))
+    tamsin("verify", "--trust", net.folder / "trust.json", tmp_path / "certificate.json")
+    assert [net.persist(site, "/v1/status")["records"] for site in net.sites] == [8, 0]
     assert noted(net, "request_recovered") == []
+
+
+def test_a_mirror_alone_brings_back_another_hospitals_requests(
+    federation: Callable[..., Federation], tmp_path: Path
+) -> None:
+    net = with_mirror(federation(3, "--lease", "2s")).start()
+    net.load("site-2", ["patient", "kept"])
+    back_up(net, tmp_path)
+    # Site-1 neither takes the request nor holds the patient. With site-3 away, it must have saved a copy.
+    net.kill("site-3")
+    net.erase("site-2", ["patient"], "complete")
+    before = erasure_of(net, "patient")
+    put_back(net, tmp_path)
+    shutil.rmtree(net.folder / "site-1/data")
+    net.start().settle()
+    assert erasure_of(net, "patient")["completed_at"] == before["completed_at"]
+    assert net.persist("site-2", "/v1/status")["records"] == 8
+
+
+@pytest.mark.parametrize("is_added_late", [False, True])
+def test_the_logs_of_an_abandoned_history_and_of_the_present_one_are_both_given_back(
+    federation: Callable[..., Federation], tmp_path: Path, is_added_late: bool
+) -> None:
+    net = federation(1, "--lease", "2s").start()
+    net.load("site-1", ["patient", "other", "first", "second"])
+    net.persist("site-1", "/v1/links", json=PAIR)
+    back_up(net, tmp_path)
+    net.persist("site-1", "/v1/links/withdraw", json=PAIR)
+    net.erase("site-1", ["first"], "complete")
+    first = erasure_of(net, "first")
+    abandoned = put_back(net, tmp_path)["site-1"]
+    net.start()
+    assert not erasure_of(net, "first")
+    # This history grows longer than the abandoned one, so the newest head does not show the loss.
+    for number in range(20):
+        net.erase("site-1", [f"nobody-{number}"])
+    net.erase("site-1", ["second"], "complete")
+    second = erasure_of(net, "second")
+    if is_added_late:
+        net.kill("site-1")
+    else:
+        keep_trails(net, put_back(net, tmp_path))
+    add_trail(net, "site-1", abandoned)
+    net.start(*(["site-1"] if is_added_late else [])).settle()
+    for id, before in {"first": first, "second": second}.items():
+        assert erasure_of(net, id)["completed_at"] == before["completed_at"]
+    net.erase("site-1", ["patient"], "complete")
+    status = net.persist("site-1", "/v1/status")
+    assert not erasure_of(net, "other") and status["records"] == 8 and status["records_missing"]
+    office = net.folder / "site-1/data/office"
+    eventually(lambda: [path.name for path in office.iterdir() if path.is_dir()] == ["recovery-log"])
+
+
+def test_a_backup_from_before_a_recovery_halts_nothing_and_raises_no_alarm(
+    federation: Callable[..., Federation], tmp_path: Path
+) -> None:
+    net = federation(2, "--lease", "2s").start()
+    net.load("site-1", ["patient", "kept"])
+    net.erase("site-1", ["patient"], "complete")
+    net.kill("hub-1")
+    net.kill("site-1")
+    old = shutil.copytree(net.folder / "site-1/data/office", tmp_path / "old")
+    shutil.rmtree(net.folder / "hub-1/data")
+    net.start("hub-1", "site-1")
+    eventually(lambda: "tamsin recover" in trouble(net))
+    tamsin("recover", net.folder)
+    net.settle()
+    recoveries = len(net.persist("site-2", "/v1/audit-trail/latest")["unwitnessed"])
+    net.kill("site-1")
+    add_trail(net, "site-1", old)
+    net.start("site-1").settle()
+    assert not net.persist("site-1", "/v1/status")["records_missing"]
+    assert len(net.persist("site-2", "/v1/audit-trail/latest")["unwitnessed"]) == recoveries
+
+
+def test_another_sites_log_is_left_alone(federation: Callable[..., Federation]) -> None:
+    net = federation(2, "--lease", "2s").start()
+    net.load("site-2", ["patient"])
+    net.kill("site-1")
+    add_trail(net, "site-1", net.folder / "site-2/data/office")
+    net.start("site-1").settle()
+    (erasure,) = net.erase("site-1", ["patient"], "complete")
+    assert "site-1" not in json.dumps(net.persist("site-1", f"/v1/erasures/{erasure}/holders"))
+    assert (net.folder / "site-1/data/office/restored-2/recovery-log/notes").exists()

@@ -440,7 +440,7 @@ def test_a_successor_takes_records_after_its_predecessors_last_patient_is_erased
     assert (loaded["unchanged"], loaded["suppressed"]) == (4, 4)
 
 
-def test_a_stays_erasure_that_the_trail_restores_reaches_the_predecessor(
+def test_a_stays_erasure_that_a_restored_log_gives_back_reaches_the_predecessor(
     federation: Callable[..., Federation], tmp_path: Path
 ) -> None:
     net = fill(federation(2, "--lease", "2s"), OTHER_STAY + MISFILED)
@@ -462,6 +462,4 @@ def test_a_stays_erasure_that_the_trail_restores_reaches_the_predecessor(
     assert is_on_disk(net)
     for node in nodes:
         net.launch(node)
-    eventually(lambda: "erasures_restored" in attempt("trail", new).stdout)
-    eventually(lambda: attempt("erase", new, "MRN-wrong", "--stay", "V-2", "--yes").returncode == 0)
-    assert not is_on_disk(net)
+    eventually(lambda: not is_on_disk(net))

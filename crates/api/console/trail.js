@@ -60,6 +60,8 @@ const ACTIONS = {
   registry_left: ["Patients left a registry's list", true],
   registry_requests_lost: ["The ledger lost the requests of patients on a registry's list", true],
   erasures_restored: ["Asked again for erasures that the ledger had lost", true],
+  loss_confirmed: ["Confirmed a request that the ledger had lost", true],
+  loss_dismissed: ["Dismissed a request that the ledger lacks", true],
   requests_lost: ["The ledger lacks these requests; ask for them again", true],
   links_lost: ["The ledger lacks links of these identifiers; send them again", true],
   withdrawals_lost: ["The ledger lacks withdrawals of these identifiers' links; send them again", true],

@@ -56,8 +56,6 @@ pub struct TrailMarks {
     pub confirmed: AtomicI64,
     /// Whether an answer has waited for the ledger in vain since the last mark.
     pub is_cut_off: AtomicBool,
-    /// Whether a restored trail's links were shown ahead of the rest of its comparison with the ledger.
-    pub are_links_shown: AtomicBool,
 }
 
 /// Lets a site take one list at a time, so that each is compared with all of the one before.
@@ -66,8 +64,6 @@ pub struct ListTurn {
     pub turn: Mutex<()>,
     /// The registry whose list is being taken.
     pub in_progress: watch::Sender<Option<String>>,
-    /// Whether this process has made sure that the ledger has the requests of the earlier lists.
-    pub is_checked: AtomicBool,
 }
 
 /// What the routes share with the task that enforces the limit on the age of stays.

@@ -55,8 +55,6 @@ pub struct Deposits {
     standing: Arc<Mutex<Option<Standing>>>,
     retrieval: Arc<Mutex<Option<Retrieval>>>,
     has_fetched: Arc<AtomicBool>,
-    /// What the ledger lacked at the start, or when its deposits last stood elsewhere than expected.
-    lacked: Arc<Mutex<Undeposited>>,
     tries: Arc<Tries>,
     /// The id of the last event that this process has deposited.
     last_id: Arc<AtomicI64>,
@@ -72,7 +70,6 @@ impl Deposits {
             standing: Arc::default(),
             retrieval: Arc::default(),
             has_fetched: Arc::default(),
-            lacked: Arc::default(),
             tries: Arc::default(),
             last_id: Arc::default(),
             is_refused: Arc::default(),
@@ -82,11 +79,6 @@ impl Deposits {
     /// Whether the ledger has taken the event with this id, which this process has added.
     pub fn has(&self, event: i64) -> bool {
         self.last_id.load(Ordering::SeqCst) >= event
-    }
-
-    /// The events that the ledger was found to lack, whether or not they have been deposited since.
-    pub async fn lacked(&self) -> Undeposited {
-        self.lacked.lock().await.clone()
     }
 
     /// Gives the trail whatever only the ledger has of it.
@@ -159,8 +151,7 @@ impl Deposits {
     /// Tries to give the ledger the events that it lacks, unless the site has a mirror. All who wait
     /// at one moment share one try.
     pub async fn deposit(&self) {
-        // A deposit would hide from the next start that the ledger has lost a call.
-        if self.site.config().mirror.is_some() || self.office.has_links_to_show() {
+        if self.site.config().mirror.is_some() {
             return;
         }
         let work = async |this: Self| {
@@ -207,7 +198,6 @@ impl Deposits {
             None => self.take_back(deposited).await?,
         };
         self.office.do_without(unread(&damaged));
-        *self.lacked.lock().await = undeposited.clone();
         self.has_fetched.store(true, Ordering::SeqCst);
         Ok(Standing {
             deposited,

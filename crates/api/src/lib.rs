@@ -60,7 +60,7 @@ use sign_in::SignIn;
 use tamsin_fhir::Mapping;
 use tamsin_office::{Office, Owner};
 use tamsin_records::Columns;
-use tamsin_site::Site;
+use tamsin_site::{Site, trail_disks};
 use tokio::net::TcpListener;
 
 /// Connects an [opened](Site::open) site to the hubs, serves its clients and delivers its webhooks. Returns only if it cannot start.
@@ -68,27 +68,21 @@ pub async fn serve(listener: TcpListener, site: Site) -> Result<(), Error> {
     let columns = Columns::with_further(&site.config().trust.terms.columns)?;
     let mapping = Mapping::of_site(&site.config().folder, &columns)?;
     let config = site.config();
-    let disks = [Some(config.data_dir.clone()), config.mirror.clone()];
-    // The hubs must hear of a restored trail with the site's first word. Other starts need not wait for the trail.
-    if !site.may_have_gone_back() {
+    // The hubs must hear of an unchecked trail with the site's first word. Other starts need not wait for the trail.
+    let opens_trail_first = site.with_rules(|rules| rules.must_open_trail_first()).await;
+    let opens_trail_first = opens_trail_first.unwrap_or(true);
+    if !opens_trail_first {
         site.connect();
     }
-    let office = Office::open(
-        &Vec::from_iter(disks.into_iter().flatten()),
-        Owner::of(config.signing_key.verifying_key().as_bytes()),
-        config.approval,
-        site.was_restored(),
-    )
-    .map_err(Error::Thread)?;
+    let owner = Owner::of(config.signing_key.verifying_key().as_bytes());
+    let office =
+        Office::open(&trail_disks(config), owner, config.approval).map_err(Error::Thread)?;
     office.note_start(site.was_restored());
-    if office.has_links_to_show() {
-        _ = site.with_rules(|rules| rules.set_links_to_show(true)).await;
-    }
-    if site.may_have_gone_back() {
-        if office.has_outlasted_restore() {
-            let held = office.erased_patients();
-            _ = site.with_rules(|rules| rules.await_trail(held)).await;
-        }
+    let opened = office.opened();
+    _ = site
+        .with_rules(move |rules| rules.trail_opened(opened))
+        .await;
+    if opens_trail_first {
         site.connect();
     }
     let sign_in =
@@ -120,7 +114,9 @@ pub async fn serve(listener: TcpListener, site: Site) -> Result<(), Error> {
     tokio::spawn(plausibility::watch(app.clone()));
     tokio::spawn(routes::retention::enforce(app.clone()));
     tokio::spawn(routes::follower::run(app.clone()));
-    tokio::spawn(routes::lost_requests::watch(app.clone()));
+    if let Some(reads) = app.site.take_trail_reads() {
+        tokio::spawn(routes::lost_lines::read_for_check(app.clone(), reads));
+    }
 
     let mut router = Router::from(routes::public()).route_layer(from_fn_with_state(
         app.requests.clone(),

@@ -144,11 +144,10 @@ impl Question {
                 Ok(Some(Answer::Withdrawn(answers.collect())))
             }
             Query::Within(range) => Ok(Some(Answer::Within(state.erasures().within(range)))),
-            &Query::Trail(after) => Ok(state.trail_page(self.site, after).map(Answer::Trail)),
-            Query::TrailMark => Ok(state
-                .member(self.site)
-                .map(|member| Answer::TrailMark(member.trail))),
-            Query::Vouchers(lines) => Ok(Some(rules.vouchers(self.site, lines))),
+            &Query::Trail(after) => Ok(state.trail_page(self.site, after).map(|mut page| {
+                page.as_of_ms = Some(clock::wall_ms());
+                Answer::Trail(page)
+            })),
             Query::Deposited => {
                 let member = state.member(self.site);
                 Ok(member.map(|member| Answer::Deposited(member.deposited)))

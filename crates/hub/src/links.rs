@@ -127,9 +127,6 @@ impl Link {
         if let ToHub::ExpectsStays(_) = message {
             message = inbox.receive().await?;
         }
-        if let ToHub::LinksToShow(_) = message {
-            message = inbox.receive().await?;
-        }
         let is_application = match &message {
             ToHub::Apply(_) => true,
             ToHub::Hello(hello) if hello.is_authentic(&self.trust.hubs, &self.trust.origin) => {

@@ -7,7 +7,8 @@
 use std::collections::BTreeMap;
 
 use tamsin_client::shapes::{Action, Event, Timestamp};
-use tamsin_protocol::trail::{FormerStay, TrailItem, TrailMark};
+use tamsin_protocol::site::OpenedTrail;
+use tamsin_protocol::trail::{TrailItem, TrailMark};
 use tamsin_protocol::{Pseudonym, SiteId, Tag};
 use tamsin_tables::{Map, Scratch, Set};
 use tokio::sync::watch;
@@ -33,7 +34,11 @@ pub(crate) struct Chronicle {
     /// The id of the last event before this start that was written after a check. A loss before any later
     /// one may not have its gap yet.
     last_checked_id: i64,
-    had_events_at_start: bool,
+    /// When the first line after that one was written. Those from then on may be repeats of lost requests.
+    unchecked_since: Option<Timestamp>,
+    pub(crate) opened: OpenedTrail,
+    /// Whether this process has written a line. Any that are replayed after that have come back from elsewhere.
+    is_running: bool,
     is_checked: bool,
     /// Whether the last mark that the ledger showed was stale.
     was_stale: bool,
@@ -60,14 +65,27 @@ impl Chronicle {
 
     pub(crate) fn replay(&mut self, id: i64, event: &Event) {
         self.ids_at_start.extend(is_original(event).then_some(id));
+        if !event.precedes_check && id > self.last_checked_id && !self.is_running {
+            self.unchecked_since = None;
+        }
         if !event.precedes_check {
             self.last_checked_id = self.last_checked_id.max(id);
+        } else if !self.is_running {
+            self.unchecked_since.get_or_insert(event.at);
         }
-        self.had_events_at_start = true;
+        self.opened.has_lines = true;
+        self.opened.earlier_lines += u64::from(!event.is_logged);
         self.apply(event);
     }
 
-    pub(crate) fn apply(&mut self, event: &Event) {
+    /// Takes in an event that this process has written.
+    pub(crate) fn append(&mut self, event: &Event) {
+        self.is_running = true;
+        self.unchecked_since.get_or_insert(event.at);
+        self.apply(event);
+    }
+
+    fn apply(&mut self, event: &Event) {
         match (event.action, &event.reference) {
             (Action::PatientsErased, _) => self.patients.extend(&event.pseudonyms),
             (
@@ -118,7 +136,7 @@ impl Chronicle {
         let missing = witnessed.events.saturating_sub(kept().count() as u64);
         let missing = missing.max(lacks_last.into());
         if missing == 0 && witnessed.is_stale {
-            return Some(match self.had_events_at_start {
+            return Some(match self.opened.has_lines {
                 true => unwitnessed(witnessed),
                 false => emptied(),
             });
@@ -202,11 +220,6 @@ impl Office {
         lock(&self.chronicle).is_checked
     }
 
-    /// This hospital's patients and stays whose erasure has its line.
-    pub fn erased_patients(&self) -> Vec<Pseudonym> {
-        lock(&self.chronicle).patients.iter().collect()
-    }
-
     /// Every gap that was ever marked, and every time that one could not be ruled out, oldest first.
     pub fn gaps(&self) -> Vec<Event> {
         lock(&self.chronicle).gaps.clone()
@@ -229,10 +242,12 @@ impl Office {
     }
 
     /// The lines that the trail lacks for the ledger's `items`. They must be noted before the next call.
+    /// This site's clock is `lead_ms` ahead of the ledger's.
     pub fn lines_for(
         &self,
         own: SiteId,
         items: &[TrailItem],
+        lead_ms: i64,
         label: impl Fn(SiteId) -> String,
         tag_of: impl Fn(&str) -> Tag,
     ) -> Vec<Event> {
@@ -241,20 +256,11 @@ impl Office {
             .iter()
             .filter(|item| item.is_held && !item.pseudonym.is_stay());
         self.draft_duplicates_of(held.map(|item| item.pseudonym).collect());
-        let mut former_stays = BTreeMap::<_, Vec<_>>::new();
         for item in items {
-            if let Some(stay) = item.erased_with.filter(|_| item.asked_at != own) {
-                let (holder, alias) = (item.asked_at, item.pseudonym);
-                former_stays.entry(stay).or_default().push(FormerStay {
-                    stay,
-                    holder,
-                    alias,
-                });
-            }
             let held = item.is_held && !lock(&self.chronicle).patients.contains(&item.pseudonym);
             let asked_at = item.asked_at;
             let taken = (asked_at == own)
-                .then(|| self.line_of_own(item, &tag_of))
+                .then(|| self.line_of_own(item, lead_ms, &tag_of))
                 .flatten();
             for line in [taken, held.then_some(Line::Held { asked_at })]
                 .into_iter()
@@ -264,10 +270,6 @@ impl Office {
                 shared.push(item.pseudonym);
             }
         }
-        let causes = items
-            .iter()
-            .filter_map(|item| Some((item.pseudonym, item.erased_with?)));
-        let mut causes = BTreeMap::from_iter(causes);
         let mut events = Vec::new();
         for ((accepted_ms, line), pseudonyms) in lines {
             let since = Timestamp(accepted_ms);
@@ -280,19 +282,10 @@ impl Office {
                 Line::Linked { who, reference } => Event {
                     who,
                     reference,
-                    erased_with: pseudonyms
-                        .iter()
-                        .filter_map(|id| causes.remove_entry(id))
-                        .collect(),
                     ..event(Action::LinkedIdentifiersErased, "accepted")
                 },
                 Line::Held { asked_at } => Event {
                     asked_at_site: Some(asked_at.to_string()),
-                    former_stays: pseudonyms
-                        .iter()
-                        .filter_map(|id| former_stays.remove(id))
-                        .flatten()
-                        .collect(),
                     ..event(
                         Action::PatientsErased,
                         &format!("asked by {}", label(asked_at)),
@@ -305,13 +298,22 @@ impl Office {
     }
 
     /// The line that an erasure which this site took still needs, if any.
-    fn line_of_own(&self, item: &TrailItem, tag_of: impl Fn(&str) -> Tag) -> Option<Line> {
-        // Anybody else has only asked again, even if the trail has lost the first request.
+    fn line_of_own(
+        &self,
+        item: &TrailItem,
+        lead_ms: i64,
+        tag_of: impl Fn(&str) -> Tag,
+    ) -> Option<Line> {
+        // Even if the trail has lost the first request, anybody else has only asked again. So has the same
+        // person in a run of the site that began after the ledger had accepted the erasure.
+        let accepted_at = Timestamp(item.accepted_ms.saturating_add_signed(lead_ms));
+        let later_runs = (lock(&self.chronicle).unchecked_since).filter(|&at| accepted_at < at);
         let first_request = |pseudonym| {
             let mut requests = self.requests(pseudonym).into_iter();
             requests.find(|each| {
-                item.requester
-                    .is_none_or(|tag| tag == tag_of(&each.requested_by))
+                let is_asker = |tag| tag == tag_of(&each.requested_by);
+                item.requester.is_none_or(is_asker)
+                    && later_runs.is_none_or(|since| each.requested_at < since)
             })
         };
         let is_noted = lock(&self.chronicle).taken.contains(&item.pseudonym);

@@ -239,7 +239,6 @@ fn merge(
         {
             if is_new {
                 lock(chronicle).replay(id, &event);
-                replicas.returns.replay(id, &event);
             }
             replicas.push_again(row, &event);
         }

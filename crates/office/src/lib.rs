@@ -9,11 +9,11 @@
 pub mod backup;
 mod chronicle;
 mod database;
+mod deeds;
 mod deposits;
 mod duplicates;
 mod error;
 mod footprint;
-mod lost_requests;
 mod originals;
 mod owner;
 mod patients;
@@ -23,7 +23,6 @@ mod register;
 mod registries;
 mod replicas;
 mod retention;
-mod returns;
 mod reviewed;
 mod spending;
 mod taken;
@@ -35,11 +34,11 @@ mod writer;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::PathBuf;
-use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
 
 use chronicle::Chronicle;
 use database::Span;
+pub use deeds::DeedReader;
 pub use deposits::{Batch, Undeposited, Unread};
 pub use error::Error;
 pub use footprint::{Footprint, Weight};
@@ -52,7 +51,6 @@ pub use registries::registry_event;
 pub use replicas::Page;
 use replicas::{Replicas, Urgency};
 pub use retention::{batch_reference, is_batch, limit_event};
-pub use returns::Unwitnessed;
 pub use reviewed::Reviewed;
 use spending::Spending;
 pub use tamsin_client::shapes::{Action, Event};
@@ -81,8 +79,8 @@ pub struct Office {
     /// Locked after the register, if both are.
     chronicle: Arc<Mutex<Chronicle>>,
     mark: watch::Receiver<TrailMark>,
-    has_links_to_show: Arc<AtomicBool>,
-    has_outlasted_restore: bool,
+    /// Whether every copy could be opened at the start.
+    was_opened: bool,
 }
 
 /// What became of a request to erase.
@@ -96,29 +94,21 @@ pub enum Ruling {
 
 /// The audit trail.
 impl Office {
-    /// Opens the trail, of which each of `disks` has a copy, and notes whether the site's folder
-    /// `was_restored`. Fails only for want of a thread.
+    /// Opens the trail, of which each of `disks` has a copy. Fails only for want of a thread.
     pub fn open(
         disks: &[PathBuf],
         owner: Owner,
         approval: Option<Approval>,
-        was_restored: bool,
     ) -> std::io::Result<Self> {
         let scratch = replicas::scratch_on(disks);
         let register = Arc::new(Mutex::new(Register::new(approval, &scratch)));
         let chronicle = Arc::new(Mutex::new(Chronicle::on(&scratch)));
         let (its_register, its_chronicle) = (register.clone(), chronicle.clone());
-        let mut replicas = Replicas::open(disks, owner, |id, event| {
+        let replicas = Replicas::open(disks, owner, |id, event| {
             lock(&register).apply(&event);
             lock(&chronicle).replay(id, &event);
         });
-        if was_restored {
-            replicas.note_restored_folder();
-        }
-        let mark = replicas.mark.subscribe();
-        let has_links_to_show = Arc::clone(&replicas.returns.has_links_to_show);
-        let has_outlasted_restore =
-            replicas.returns.follows_restore && replicas.originals.last().is_some();
+        let (mark, was_opened) = (replicas.mark.subscribe(), replicas.are_alike());
         let ((tasks, queue), (report, trouble)) = (mpsc::channel(), watch::channel(None));
         std::thread::Builder::new()
             .name("audit-trail".into())
@@ -131,8 +121,7 @@ impl Office {
             trouble,
             chronicle,
             mark,
-            has_links_to_show,
-            has_outlasted_restore,
+            was_opened,
         })
     }
 
@@ -191,6 +180,17 @@ impl Office {
         self.ask(|reply| Task::Read(span, reply)).await
     }
 
+    /// The event with this id, which must be on the disk.
+    pub async fn line(&self, id: i64) -> Result<Event, Error> {
+        let span = Span::Before {
+            id: id + 1,
+            limit: 1,
+        };
+        let page = self.with_replicas(move |replicas| replicas.written_page(&span));
+        let event = page.await?.events.pop();
+        event.ok_or_else(|| Error::Disk("a line of the audit trail has gone".into()))
+    }
+
     /// Up to `limit` of the events before an id, newest first.
     pub async fn latest(&self, before: i64, limit: u32) -> Result<Page, Error> {
         let span = Span::Before { id: before, limit };
@@ -213,19 +213,13 @@ impl Office {
             "old stays are not leaving, because the limit on their age is suspended; see `tamsin retention`"
                 .to_owned()
         });
-        let lost = lock(&self.register).lost_requests.trouble();
-        self.trouble
-            .borrow()
-            .clone()
-            .or(lost)
-            .or(unread)
-            .or(suspended)
+        self.trouble.borrow().clone().or(unread).or(suspended)
     }
 
     fn append(&self, register: &mut Register, mut event: Event, urgency: Urgency) {
-        event.precedes_check = !self.is_checked();
+        (event.precedes_check, event.is_logged) = (!self.is_checked(), true);
         register.apply(&event);
-        lock(&self.chronicle).apply(&event);
+        lock(&self.chronicle).append(&event);
         lock(&self.spending).add(&event);
         let action = event.action;
         _ = self.tasks.send(Task::Append(event.into(), urgency));

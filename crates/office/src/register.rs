@@ -9,7 +9,6 @@ use tamsin_protocol::Pseudonym;
 use tamsin_tables::{Map, Scratch, Set};
 
 use crate::duplicates::Duplicates;
-use crate::lost_requests::LostRequests;
 use crate::registries::Registries;
 use crate::retention::LimitInForce;
 use crate::taken::{KEPT_SMALL_ROWS, Name, Number, Taken, name_of};
@@ -80,7 +79,6 @@ pub(crate) struct Register {
     uncounted: Set<Pseudonym>,
     pub retention: LimitInForce,
     pub duplicates: Duplicates,
-    pub lost_requests: LostRequests,
     pub lists: BTreeMap<String, List>,
     pub registries: Registries,
     /// The ids of the lists that were opened since the site last started.
@@ -110,7 +108,6 @@ impl Register {
         }
         self.retention.apply(event);
         self.duplicates.apply(event);
-        self.lost_requests.apply(event);
         match event.action {
             Action::Started => self.opened_since_start.clear(),
             Action::Gap | Action::Unwitnessed => self.doubt_lists(event.action),

@@ -13,7 +13,6 @@ use tamsin_client::shapes::{
     Timestamp,
 };
 use tamsin_protocol::Pseudonym;
-use tamsin_protocol::trail::TrailMark;
 
 use crate::reach::FEW_PATIENTS;
 use crate::replicas::Urgency;
@@ -41,8 +40,6 @@ struct Followed {
     unmatched: Option<String>,
     /// The departures that drafts have ended, which wait again if those are cancelled.
     returned: HashMap<Pseudonym, Timestamp>,
-    /// When the ledger was last seen to take requests of its patients.
-    requested_at: Option<Timestamp>,
     received_at: Timestamp,
     sent_by: String,
     state: ListState,
@@ -75,7 +72,6 @@ impl Registries {
             Action::RegistryJoined => {
                 let registry = self.named_in(event);
                 Arc::make_mut(&mut registry.listed).extend(patients);
-                registry.requested_at = registry.requested_at.max(Some(event.at));
                 match &event.draft {
                     Some(_) => registry.note_returns(patients),
                     None => registry.release_from_drafts(patients),
@@ -111,7 +107,7 @@ impl Registries {
         if let Some(id) = &event.draft {
             let stage = drafts.get(id).map(|draft| draft.stage);
             for registry in self.by_name.values_mut() {
-                registry.follow_draft(id, stage, event.at);
+                registry.follow_draft(id, stage);
             }
         }
     }
@@ -125,7 +121,6 @@ impl Registries {
             doubted: BTreeMap::new(),
             unmatched: None,
             returned: HashMap::new(),
-            requested_at: None,
             received_at: event.at,
             sent_by: String::new(),
             kept: HashSet::new(),
@@ -208,7 +203,7 @@ impl Followed {
         }
     }
 
-    fn follow_draft(&mut self, id: &str, stage: Option<ListStage>, now: Timestamp) {
+    fn follow_draft(&mut self, id: &str, stage: Option<ListStage>) {
         let are_requested = match stage {
             Some(ListStage::Waiting | ListStage::InDoubt | ListStage::Approved) => return,
             Some(ListStage::Submitted | ListStage::Spent) => true,
@@ -220,7 +215,6 @@ impl Followed {
         };
         if are_requested {
             self.release_from_drafts(&patients);
-            self.requested_at = self.requested_at.max(Some(now));
         } else {
             self.cancel(patients);
         }
@@ -342,33 +336,6 @@ impl Office {
         let register = lock(&self.register);
         let registry = register.registries.by_name.get(name)?;
         Some(registry.requested(registry.listed.iter()))
-    }
-
-    /// The listed patients whose requests a ledger may lack if it has `witnessed` only so much of the
-    /// trail, by registry. A ledger that has a later mark also has all that was requested before it.
-    pub fn unwitnessed_listings(&self, witnessed: TrailMark) -> Vec<(String, Vec<Pseudonym>)> {
-        self.unwitnessed(witnessed, |name, registry| {
-            (name.into(), registry.requested(registry.listed.iter()))
-        })
-    }
-
-    /// The same for those who have left a list, by whoever sent that registry's last.
-    pub fn unwitnessed_departures(&self, witnessed: TrailMark) -> Vec<(String, Vec<Pseudonym>)> {
-        self.unwitnessed(witnessed, |_, registry| {
-            let left = registry.departures.keys().chain(&registry.kept);
-            (registry.sent_by.clone(), registry.requested(left))
-        })
-    }
-
-    fn unwitnessed<T>(&self, witnessed: TrailMark, pick: impl Fn(&str, &Followed) -> T) -> Vec<T> {
-        // Ids are times in microseconds.
-        let witnessed_at = Some(Timestamp(witnessed.last_id as u64 / 1000));
-        let register = lock(&self.register);
-        let registries = register.registries.by_name.iter();
-        let unwitnessed = registries.filter(|(_, registry)| registry.requested_at >= witnessed_at);
-        unwitnessed
-            .map(|(name, registry)| pick(name, registry))
-            .collect()
     }
 
     /// Up to `limit` of those who have left the list, in order, beginning `after` this one. Only the

@@ -19,7 +19,6 @@ use crate::originals::Originals;
 use crate::owner::Owner;
 use crate::postponed::Postponed;
 use crate::register::Register;
-use crate::returns::{FOLDER_RESTORED, Returns};
 
 /// Under the data folder, and under the mirror.
 const FOLDER: &str = "office";
@@ -144,7 +143,6 @@ pub(crate) struct Replicas {
     queued: TrailMark,
     /// Their ids.
     pub(crate) originals: Originals,
-    pub(crate) returns: Returns,
     /// Those of them that only the ledger has.
     pub(crate) postponed: Postponed,
     /// Those that there were at the last write that succeeded. It counts those that wait for a full
@@ -182,7 +180,6 @@ impl Replicas {
             last_id: 0,
             queued: TrailMark::default(),
             originals: Originals::on(&scratch),
-            returns: Returns::default(),
             postponed: Postponed::default(),
             mark: watch::Sender::default(),
             is_replay_due: false,
@@ -203,7 +200,7 @@ impl Replicas {
         let Some(mut known) = self.known.take() else {
             return;
         };
-        let (mut faults, mut has_news) = (Vec::new(), false);
+        let mut faults = Vec::new();
         for Replica {
             folder, database, ..
         } in &mut self.replicas
@@ -216,7 +213,7 @@ impl Replicas {
             faults.extend(merged.err().map(|it| format!("{}: {it}", folder.display())));
         }
         if let [first, second] = Vec::from_iter(self.databases())[..] {
-            let copy = |from: &Database, to: &Database| from.scan(|rows| to.take_back(rows));
+            let copy = |from: &Database, to: &Database| from.scan(|rows| to.insert(rows));
             if let Err(fault) = copy(second, first).and(copy(first, second)) {
                 faults.push(format!("its copies cannot be made alike: {fault}"));
             }
@@ -225,13 +222,12 @@ impl Replicas {
             let mut take_in = |row: &Row| {
                 if !known.contains(&row.id) {
                     let event = row.event()?;
-                    has_news = known.insert(row.id);
+                    known.insert(row.id);
                     self.last_id = self.last_id.max(row.id);
                     if is_original(&event) {
                         self.queued.add(self.queued.last_id.max(row.id));
                         self.originals.insert(row.id);
                     }
-                    self.returns.replay(row.id, &event);
                     self.postponed.replay(&event);
                     replay(row.id, event);
                 }
@@ -244,36 +240,8 @@ impl Replicas {
                 faults.push(fault.to_string());
             }
         }
-        if has_news {
-            self.read_returned();
-        }
         self.known = (!faults.is_empty()).then_some(known);
         self.fault_in_opening = faults.into_iter().next();
-    }
-
-    /// Notes that the site's whole folder was emptied or restored.
-    pub(crate) fn note_restored_folder(&mut self) {
-        self.returns.follows_restore = true;
-        // A first start is on an empty folder too.
-        if self.originals.last().is_some() {
-            self.read_returned();
-        }
-    }
-
-    fn read_returned(&mut self) {
-        let read = |database: &Database| {
-            if self.returns.follows_restore {
-                // A site with a full disk must still open its trail.
-                _ = database.note_returned(FOLDER_RESTORED);
-            }
-            database.returned().unwrap_or([FOLDER_RESTORED].into())
-        };
-        let noted = self.databases().map(read).collect();
-        self.returns.read(noted);
-    }
-
-    pub(crate) fn forget_returned(&self) {
-        self.databases().for_each(Database::forget_returned);
     }
 
     /// Whether every copy has been opened, and given what the other had.
@@ -405,14 +373,20 @@ impl Replicas {
 
     /// The first events of `span`, and the id of the last.
     pub(crate) fn page(&self, span: &Span) -> Result<Page, Error> {
-        self.read(|database| {
-            let rows = database.page(span)?;
-            Ok(Page {
-                last_id: rows.last().map(|row| row.id),
-                ids: rows.iter().map(|row| row.id).collect(),
-                events: rows.iter().map(Row::event).collect::<Result<_, _>>()?,
-            })
-        })
+        self.read(|database| Page::of(database, span))
+    }
+
+    /// The same, without the events that wait for a full disk. It fails until every copy has been opened
+    /// and every restored trail merged.
+    pub(crate) fn written_page(&self, span: &Span) -> Result<Page, Error> {
+        let mut failure = self.failure();
+        for database in self.databases().filter(|_| self.are_alike()) {
+            match Page::of(database, span) {
+                Ok(page) => return Ok(page),
+                Err(fault) => failure = Error::Disk(format!("{fault}; a restart mends it")),
+            }
+        }
+        Err(failure)
     }
 
     /// A page of rows to deposit. Only a site without a mirror does so, and it has one copy.
@@ -480,12 +454,21 @@ pub struct Page {
     pub last_id: Option<i64>,
 }
 
+impl Page {
+    fn of(database: &Database, span: &Span) -> Result<Self, Fault> {
+        let rows = database.page(span)?;
+        Ok(Self {
+            last_id: rows.last().map(|row| row.id),
+            ids: rows.iter().map(|row| row.id).collect(),
+            events: rows.iter().map(Row::event).collect::<Result<_, _>>()?,
+        })
+    }
+}
+
 /// A damaged database is set aside, and replaced by an empty one.
 fn open_or_salvage(folder: &Path) -> Result<Database, Fault> {
-    let checked = Database::open(folder).and_then(|database| {
-        database.scan(|_| Ok(()))?;
-        database.returned().map(|_| database)
-    });
+    let checked =
+        Database::open(folder).and_then(|database| database.scan(|_| Ok(())).map(|()| database));
     let fault = match checked {
         Err(fault) if fault.is_damage() => fault,
         other => return other,
@@ -507,7 +490,7 @@ fn merge_restored(
     for entry in fs::read_dir(folder)? {
         let entry = entry?;
         let (restored, name) = (entry.path(), entry.file_name().display().to_string());
-        let merge = || Database::open(&restored)?.scan(|rows| database.take_back(rows));
+        let merge = || Database::open(&restored)?.scan(|rows| database.insert(rows));
         if name.starts_with(DAMAGED) {
             _ = merge();
         }

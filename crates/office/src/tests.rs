@@ -74,7 +74,7 @@ fn one_disk_of_two_is_enough_and_none_is_a_failure() {
 #[test]
 fn the_rest_of_a_list_whose_first_part_waits_is_not_ruled_on_alone() {
     let folder = tempfile::tempdir().unwrap();
-    let office = Office::open(&[folder.path().into()], Owner::of(&[1; 32]), None, false).unwrap();
+    let office = Office::open(&[folder.path().into()], Owner::of(&[1; 32]), None).unwrap();
     let part = vec![Pseudonym([1; 16])];
     let event = |action| registry_event(action, "ann", "opt-out");
     office.note(event(Action::RegistryListReceived));

@@ -4,8 +4,6 @@
 //! evidence of that, since clerks mistype numbers and families share them. So a chart *asserts* its
 //! numbers, and the leader judges the evidence when somebody is erased.
 
-use std::collections::BTreeSet;
-
 use serde::{Deserialize, Serialize};
 
 use crate::{Identifier, Position, Pseudonym, SiteId, Tag};
@@ -20,13 +18,6 @@ pub const CARRIERS_MAX: usize = 64;
 pub struct Traits(pub [Option<Tag>; 5]);
 
 impl Traits {
-    /// Tells one version of a chart's traits from another. Audit trails keep it.
-    pub fn digest(self) -> u32 {
-        let bytes = postcard::to_stdvec(&self).expect("traits are plain data");
-        let crate::Digest([a, b, c, d, ..]) = crate::Digest::of("tamsin traits 1", &[&bytes]);
-        u32::from_be_bytes([a, b, c, d])
-    }
-
     /// The place of the year of birth.
     pub(crate) const YEAR: usize = 1;
 
@@ -139,28 +130,6 @@ impl Assertion {
     /// How many numbers and merges it has, former ones included.
     pub(crate) fn numbers_and_merges(&self) -> usize {
         self.others.len() - usize::from(self.has_assumed_time())
-    }
-}
-
-/// What an audit trail keeps of an [`Assertion`].
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct RecalledChart {
-    /// The chart's own id.
-    pub id: Pseudonym,
-    /// That id, with the chart's merges and numbers.
-    pub kept: BTreeSet<Pseudonym>,
-    /// The merges and numbers that an older lost version has, and a newer one lacks. This is one of the two.
-    pub dropped: BTreeSet<Pseudonym>,
-    /// The [digest](Traits::digest) of its traits.
-    pub traits: u32,
-    /// See [`Assertion::updated_s`].
-    pub updated_s: Option<u32>,
-}
-
-impl RecalledChart {
-    /// How many identifiers it names.
-    pub fn identifiers(&self) -> usize {
-        self.kept.len() + self.dropped.len()
     }
 }
 

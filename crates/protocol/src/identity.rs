@@ -211,19 +211,6 @@ impl From<Pseudonym> for ErasureOrder {
 }
 
 impl ErasureOrder {
-    /// Erases again an identifier that a lost request took along. It still counts as one that nobody has
-    /// asked for. Its review lists only itself, so a hub of the previous release erases it by name.
-    pub fn unasked(pseudonym: Pseudonym) -> Self {
-        Self {
-            reviewed: Some(vec![pseudonym]),
-            ..pseudonym.into()
-        }
-    }
-
-    pub(crate) fn is_unasked(&self) -> bool {
-        !self.pseudonym.is_stay() && self.reviewed.as_deref() == Some(&[self.pseudonym])
-    }
-
     /// How many identifiers it names.
     pub fn identifiers(&self) -> usize {
         1 + self.reviewed.as_ref().map_or(0, Vec::len)
@@ -262,15 +249,6 @@ pub enum LinkAction {
     AddForErasure(Vec<Vec<Identifier>>),
     /// Replaces what the sender's hospital has said of each of these charts.
     Assert(Vec<Assertion>),
-    /// Shows withdrawals from the site's audit trail. What they would take back leads only to drafts.
-    RecallWithdrawals(Vec<Vec<Identifier>>),
-    /// Shows links from that trail. Those that the ledger lacks lead only to drafts. If a recovery has brought
-    /// back all that was confirmed, no trail is heeded, and the reply has row 0 as `withdrawn`.
-    RecallLinks(Vec<Vec<Identifier>>),
-    /// Shows versions of charts from that trail. What they would take away leads only to drafts.
-    RecallCharts(Vec<crate::RecalledChart>),
-    /// Like [`LinkAction::RecallLinks`], also for links that the ledger has as withdrawn.
-    RecallRestorations(Vec<Vec<Identifier>>),
     /// Gives the links of these lists that state, all of them or none, although they are too many for
     /// one entry. See [`LongRequest`](crate::LongRequest). The reply says nothing of any list.
     Long(LinkState, Vec<Vec<Identifier>>),
@@ -290,15 +268,6 @@ impl LinkChange {
         }
     }
 
-    /// Whether it comes from an audit trail, and not from a client.
-    pub(crate) fn is_recalled(&self) -> bool {
-        use LinkAction::{RecallCharts, RecallLinks, RecallRestorations, RecallWithdrawals};
-        matches!(
-            self.action,
-            RecallWithdrawals(_) | RecallLinks(_) | RecallCharts(_) | RecallRestorations(_)
-        )
-    }
-
     /// How many links a list of identifiers stands for.
     pub fn links_in(person: &[Identifier]) -> usize {
         person.len() * person.len().saturating_sub(1) / 2
@@ -310,15 +279,9 @@ impl LinkChange {
             LinkAction::Add(lists)
             | LinkAction::AddForErasure(lists)
             | LinkAction::Restore(lists)
-            | LinkAction::RecallWithdrawals(lists)
-            | LinkAction::RecallLinks(lists)
-            | LinkAction::RecallRestorations(lists)
             | LinkAction::Report(_, lists)
             | LinkAction::Withdraw(lists) => {
                 lists.iter().map(|list| Self::links_in(list).max(1)).sum()
-            }
-            LinkAction::RecallCharts(charts) => {
-                charts.iter().map(|chart| chart.identifiers()).sum()
             }
             LinkAction::Long(_, lists) => lists.iter().map(|list| list.len().max(1)).sum(),
             LinkAction::Cancel(links) => links.len(),
@@ -335,19 +298,11 @@ impl LinkChange {
             LinkAction::Add(lists)
             | LinkAction::AddForErasure(lists)
             | LinkAction::Restore(lists)
-            | LinkAction::RecallWithdrawals(lists)
-            | LinkAction::RecallLinks(lists)
-            | LinkAction::RecallRestorations(lists)
             | LinkAction::Long(_, lists)
             | LinkAction::Report(_, lists)
             | LinkAction::Withdraw(lists) => {
                 lists.iter().flatten().map(|end| end.pseudonym).collect()
             }
-            LinkAction::RecallCharts(charts) => charts
-                .iter()
-                .flat_map(|chart| &chart.kept)
-                .copied()
-                .collect(),
             LinkAction::Cancel(links) => links.iter().flat_map(|link| link.ends).collect(),
             LinkAction::Assert(charts) => {
                 Vec::from_iter(charts.iter().map(|each| each.chart.identifier.pseudonym))

@@ -10,6 +10,7 @@ use tamsin_transparency::Hash;
 use crate::runs::RunNews;
 use crate::sealing::{KeyCopy, Keyring, SealedContribution};
 use crate::trail::{Deposit, TrailMark};
+use crate::trail_check::{TrailLine, TrailStanding};
 use crate::{
     Admitted, Answer, Application, Attestation, Bookmark, Commitment, ConfigChange, Denial, Digest,
     Endorsement, ErasureOrder, Fetch, Incarnation, LinkChange, LinkRefusal, Linked, LogIndex,
@@ -80,9 +81,8 @@ pub enum ToHub {
     Unexplained(Unexplained),
     /// Goes with the [`Self::Offer`] that follows.
     MemberReport(MemberReport),
-    /// Whether the site has yet to compare the links in its restored audit trail with the ledger. If so, it
-    /// says that ahead of each hello too.
-    LinksToShow(bool),
+    /// The site's [standing](Hello::trail) has changed.
+    Trail(TrailStanding),
 }
 
 impl ToHub {
@@ -115,7 +115,7 @@ impl ToHub {
                 true
             }
             Self::Unexplained(_) | Self::ExpectsStays(_) | Self::MemberReport(_) => true,
-            Self::LinksToShow(_) => true,
+            Self::Trail(_) => true,
             Self::Holds(_) | Self::Received(_) | Self::Fetch(_) | Self::Pieces(_) => true,
             Self::Ping | Self::Ask { .. } | Self::Renew { .. } | Self::Keys(_) | Self::Call(..) => {
                 true
@@ -146,6 +146,42 @@ pub struct Hello {
     pub may_have_forgotten: bool,
     /// The roster that it expects, from what its last session told it or else from its disk.
     pub roster: RosterSummary,
+    /// What its other recovery logs remember.
+    pub added: Box<AddedLogs>,
+    /// How far it has come with checking its audit trail.
+    pub trail: TrailStanding,
+}
+
+/// The recovery logs that a site has found beside its own, as after a restore. They may be of any age
+/// and any history, so each of their heads can show that the ledger has lost entries.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct AddedLogs {
+    /// The last head of each. A log whose heads are all damaged has none.
+    pub heads: Vec<Option<SignedHead>>,
+    /// The last configuration of each.
+    pub configurations: Vec<Arc<SignedConfiguration>>,
+}
+
+impl AddedLogs {
+    /// Takes in one more log.
+    pub fn add(
+        &mut self,
+        head: Option<SignedHead>,
+        configuration: Option<Arc<SignedConfiguration>>,
+    ) {
+        if !self.heads.contains(&head) {
+            self.heads.push(head);
+        }
+        let news = configuration.filter(|it| !self.configurations.contains(it));
+        self.configurations.extend(news);
+    }
+
+    /// Whether one of them may have something that this ledger lacks.
+    pub(crate) fn may_exceed(&self, state: &crate::State) -> bool {
+        let is_contained =
+            |head: &Option<SignedHead>| head.is_some_and(|it| state.contains(&it.head));
+        !self.heads.iter().all(is_contained)
+    }
 }
 
 impl Hello {
@@ -154,11 +190,21 @@ impl Hello {
         self.head.is_some() && self.witnessed.is_none()
     }
 
+    /// Every head that it shows.
+    pub(crate) fn heads(&self) -> impl Iterator<Item = &SignedHead> {
+        let added = self.added.heads.iter().flatten();
+        self.head.iter().chain(&self.witnessed).chain(added)
+    }
+
+    /// Every configuration that it shows.
+    pub(crate) fn configurations(&self) -> impl Iterator<Item = &Arc<SignedConfiguration>> {
+        self.configuration.iter().chain(&self.added.configurations)
+    }
+
     /// Whether hubs signed all that it shows.
     pub fn is_authentic(&self, hubs: &[VerifyingKey], origin: &str) -> bool {
-        (self.head.iter().chain(&self.witnessed))
-            .all(|head| hubs.iter().any(|hub| head.is_by(hub, origin)))
-            && (self.configuration.iter())
+        (self.heads()).all(|head| hubs.iter().any(|hub| head.is_by(hub, origin)))
+            && (self.configurations())
                 .all(|signed| hubs.iter().any(|hub| signed.is_by(hub, origin)))
     }
 }
@@ -223,8 +269,9 @@ pub enum Call {
     /// Like [`Call::Reconfigure`], but only while the hospitals' decisions and admissions have this
     /// [fingerprint](crate::governance::Governance::fingerprint).
     ReconfigureIf(Digest, ConfigChange),
-    /// Like [`Call::Erase`], for requests that only an audit trail remembers.
-    EraseAgain(Vec<ErasureOrder>, Vec<crate::Vouched>),
+    /// Asks which deeds of these lines the ledger [lacks](Reply::Lacks). It does those again that an officer
+    /// has confirmed.
+    CheckTrail(Vec<TrailLine>),
 }
 
 /// The outcome of a [`Call`].
@@ -257,6 +304,13 @@ pub enum Reply {
     /// Nothing was enrolled, because these numbers were erased only for being on a patient's chart, and
     /// may be somebody else's.
     Unclaimed(Vec<Pseudonym>),
+    /// The ledger lacks these deeds of a [`Call::CheckTrail`].
+    Lacks {
+        /// The lines, each with only those deeds.
+        lines: Vec<TrailLine>,
+        /// Whether a recovery has heard every hospital that could give them back.
+        is_final: bool,
+    },
 }
 
 impl Reply {
@@ -405,6 +459,8 @@ pub struct Welcome {
     pub proof: Vec<Hash>,
     /// Whether the ledger is halted for a recovery.
     pub halted: bool,
+    /// Whether the ledger may lack something of the hello's [added logs](Hello::added).
+    pub lacks_added: bool,
     /// Whether the ledger has the site's word that it has its whole roster.
     pub vouched: bool,
     /// Whether it lacks that word only because it has not heard the site since a cold start.

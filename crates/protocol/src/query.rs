@@ -8,10 +8,10 @@ use serde::{Deserialize, Serialize};
 use crate::governance::OpenProposal;
 use crate::overview::{Backlog, Bookmark, Feed, Keepers, Network, Received};
 use crate::sealing::{Sample, Sampling};
-use crate::trail::{DamagedDeposit, Deposit, Deposited, TrailMark, TrailPage, TrailPlace};
+use crate::trail::{DamagedDeposit, Deposit, Deposited, TrailPage, TrailPlace};
 use crate::{
     Digest, ErasureStatus, LogIndex, Manifest, Millis, PatientLink, Position, Preview, Pseudonym,
-    Seal, SiteId, Stage, StatusList, Tag, Voucher, WaitingLink,
+    Seal, SiteId, Stage, StatusList, Tag, WaitingLink,
 };
 
 /// How far a site has come with a candidate.
@@ -123,10 +123,6 @@ pub enum Query {
     FormerHolders(Vec<Pseudonym>),
     /// See [`State::unclaimed`](crate::State::unclaimed).
     Unclaimed(Vec<Pseudonym>),
-    /// The mark that [`Query::Trail`] gives too. This answer waits for no keeper.
-    TrailMark,
-    /// A voucher for each of these lists of erased identifiers.
-    Vouchers(Vec<Vec<Pseudonym>>),
 }
 
 /// The proofs that a hub gives.
@@ -213,8 +209,4 @@ pub enum Answer {
     FormerHolders(Vec<(SiteId, Option<Seal>, Vec<Pseudonym>)>),
     /// Those numbers.
     Unclaimed(Vec<Pseudonym>),
-    /// What the site last said of its audit trail.
-    TrailMark(TrailMark),
-    /// In the order asked. A list gets none if one of its erasures does not concern the site.
-    Vouchers(Vec<Option<Voucher>>),
 }

@@ -79,12 +79,6 @@ impl ErasureOrder {
         self.reviewed = Some(earlier.chain([alias]).collect());
     }
 
-    /// The same for an alias that an earlier erasure of this stay took along.
-    pub fn add_former_stay(&mut self, former: crate::trail::FormerStay) {
-        let bits = u128::from_le_bytes(former.alias.0);
-        self.add_alias(former.holder, bits >> (8 * PATIENT_BYTES));
-    }
-
     /// The holder and the id of each alias.
     pub(crate) fn aliases(&self) -> impl Iterator<Item = (SiteId, Pseudonym)> {
         let listed = self.reviewed.iter().filter(|_| self.pseudonym.is_stay());

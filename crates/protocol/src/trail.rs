@@ -33,9 +33,6 @@ pub struct TrailPlace {
 }
 
 /// An erasure that a site took, or whose patient it held.
-///
-/// A stay's [alias](crate::ErasureOrder::add_alias) at a predecessor comes on the stay's page, and has that
-/// predecessor as `asked_at`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TrailItem {
     /// The identifier that is erased.
@@ -55,17 +52,6 @@ pub struct TrailItem {
     pub requester: Option<Tag>,
 }
 
-/// The id under which a predecessor had a stay, and which the stay's erasure took along.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FormerStay {
-    /// The stay's id at the site that asked.
-    pub stay: Pseudonym,
-    /// The predecessor.
-    pub holder: SiteId,
-    /// Its id there.
-    pub alias: Pseudonym,
-}
-
 /// The next erasures that concern a site.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TrailPage {
@@ -77,6 +63,8 @@ pub struct TrailPage {
     pub reached: TrailPlace,
     /// Whether the ledger has later erasures.
     pub has_more: bool,
+    /// The hub's time, if it says.
+    pub as_of_ms: Option<u64>,
 }
 
 /// Names the set of a trail's events up to some id.

@@ -10,7 +10,7 @@ use arc_swap::{ArcSwap, ArcSwapOption};
 use tamsin_learn::Learner;
 use tamsin_learn::features::Features;
 use tamsin_node::{SiteConfig, lease_clock};
-use tamsin_protocol::site::{Disk, Output, Site, Trouble};
+use tamsin_protocol::site::{Disk, Output, Site, TrailScope, Trouble};
 use tamsin_protocol::{
     Budget, CallId, Digest, Holding, Layout, Millis, ModelSpec, Page, Pseudonym,
     SignedConfiguration, SignedHead, ToHub, TrainingPlan, TrainingPlans, Turn, Unexplained,
@@ -23,6 +23,7 @@ use tokio::time::timeout;
 
 use crate::combining::{Combining, ServingPlan};
 use crate::input::{Input, LinkId, Waiter};
+use crate::log_format;
 use crate::log_writer::{self, LogTask};
 use crate::recovery_log::{self, RecoveryLog};
 use crate::served_log::{self, Lineage};
@@ -59,6 +60,8 @@ pub(crate) struct Driver {
     inputs: mpsc::UnboundedSender<Input>,
     installer: Installer,
     serving: Arc<Serving>,
+    trail_reader: mpsc::UnboundedSender<(u64, TrailScope)>,
+    log_twins: Vec<std::path::PathBuf>,
     log_tasks: std::sync::mpsc::Sender<LogTask>,
     served_log: std::sync::mpsc::SyncSender<Lineage>,
     offered_log: std::sync::mpsc::SyncSender<Lineage>,
@@ -97,6 +100,7 @@ impl Driver {
         site: &crate::Site,
         rules: Site,
         recovery_log: RecoveryLog,
+        trail_reader: mpsc::UnboundedSender<(u64, TrailScope)>,
         inbox: mpsc::UnboundedReceiver<Input>,
     ) -> io::Result<()> {
         let witness = tamsin_node::witness_path(&site.config.folder);
@@ -115,6 +119,8 @@ impl Driver {
                 site.inputs.clone(),
             )?,
             serving: Arc::clone(&site.serving),
+            trail_reader,
+            log_twins: recovery_log.twins.clone(),
             log_tasks: log_writer::start(recovery_log, site.inputs.clone())?,
             served_log: served_log::start(site.config.data_dir.join(served_log::SERVED))?,
             offered_log: served_log::start(site.config.data_dir.join(served_log::OFFERED))?,
@@ -174,8 +180,10 @@ impl Driver {
                 let data_dir = self.config.data_dir.clone();
                 self.stamping.spawn(tamsin_ledger::keep_stamping(data_dir));
             }
-            if !self.rules.may_have_forgotten() && self.stamping_recovery_log.is_empty() {
-                let folder = self.config.data_dir.join(recovery_log::FOLDER);
+            // Without this stamp, the next start takes the trail for a restored one, and checks it again.
+            let is_current = !self.rules.may_have_forgotten() && self.rules.is_trail_checked();
+            if is_current && self.stamping_recovery_log.is_empty() {
+                let folder = self.config.data_dir.join(log_format::FOLDER);
                 self.stamping_recovery_log
                     .spawn(tamsin_ledger::keep_stamping(folder));
             }
@@ -237,8 +245,9 @@ impl Driver {
     }
 
     fn log_new_trouble(&mut self) {
-        if self.logged_trouble.as_ref() != self.rules.trouble() {
-            self.logged_trouble = self.rules.trouble().cloned();
+        let trouble = self.rules.trouble();
+        if self.logged_trouble != trouble {
+            self.logged_trouble = trouble;
             if let Some(trouble) = &self.logged_trouble {
                 tracing::error!("{trouble}");
             }
@@ -337,6 +346,13 @@ impl Driver {
                         then,
                     });
                 }
+                Output::ForgetAddedLogs(head) => {
+                    _ = self.log_tasks.send(LogTask::ForgetAdded(Box::new(head)))
+                }
+                Output::RememberCheckedTrail(lines) => {
+                    self.remember(log_format::CHECKED_TRAIL, &lines);
+                }
+                Output::ReadTrail { round, scope } => _ = self.trail_reader.send((round, scope)),
                 Output::Recall => self.recall(None),
                 Output::RecallCopies(turn, from) => self.recall(Some((turn, from))),
                 Output::Keep {
@@ -345,7 +361,7 @@ impl Driver {
                     replaces_all,
                 } => self.keep(head, page, replaces_all),
                 Output::Remember(signed) => {
-                    let is_saved = self.remember(recovery_log::CONFIGURATION, &signed);
+                    let is_saved = self.remember(log_format::CONFIGURATION, &signed);
                     self.unsaved_configuration = (!is_saved).then(|| Arc::clone(&signed));
                     let declarations = signed.configuration.systems.clone();
                     let systems = Systems::of(&self.config, self.rules.governance(), declarations);
@@ -357,7 +373,7 @@ impl Driver {
                 }
                 Output::RememberLosses(losses) => {
                     let may_have_ended = false;
-                    self.remember(recovery_log::LOSSES, &(losses, may_have_ended));
+                    self.remember(log_format::LOSSES, &(losses, may_have_ended));
                 }
                 Output::Follow(plans) => {
                     self.plans = Some(plans);
@@ -389,7 +405,9 @@ impl Driver {
     /// This waits for the disk on the driver's thread, but only when an operator or a fault has
     /// changed something. Returns whether the value is saved.
     fn remember(&self, name: &str, value: &impl serde::Serialize) -> bool {
-        let saved = recovery_log::write_whole(&self.config.data_dir, name, value);
+        let is_kept = crate::KEPT_LOG_FILES.contains(&name);
+        let twins = if is_kept { &self.log_twins[..] } else { &[] };
+        let saved = recovery_log::write_whole(&self.config.data_dir, twins, name, value);
         if let Err(error) = &saved {
             tracing::error!(%error, "cannot save the recovery log's {name}; \
                 restart the site to try again");
@@ -447,7 +465,7 @@ impl Driver {
     fn keep(&mut self, head: SignedHead, page: Box<Page>, replaces_all: bool) {
         let unsaved = self.unsaved_configuration.take();
         self.unsaved_configuration =
-            unsaved.filter(|signed| !self.remember(recovery_log::CONFIGURATION, signed));
+            unsaved.filter(|signed| !self.remember(log_format::CONFIGURATION, signed));
         match self.unsaved_configuration {
             Some(_) => self.rules.kept(lease_clock::now(), None),
             None => {

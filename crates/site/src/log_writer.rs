@@ -9,7 +9,8 @@ use tokio::sync::mpsc::UnboundedSender;
 
 use crate::confirmed::Confirmation;
 use crate::input::{Input, LinkId, Waiter};
-use crate::recovery_log::{FOLDER, RecoveryLog};
+use crate::log_format::FOLDER;
+use crate::recovery_log::RecoveryLog;
 
 /// Tasks are taken in order, so a recall finds all that was saved before it.
 pub(crate) enum LogTask {
@@ -23,6 +24,8 @@ pub(crate) enum LogTask {
     Keep(Box<SignedHead>, Box<Page>, bool),
     /// Reads back every receipt, or some copies of one turn, for the session on this link.
     Recall(LinkId, Option<(Turn, u64)>),
+    /// Saves the head durably, and then deletes the added logs.
+    ForgetAdded(Box<SignedHead>),
 }
 
 pub(crate) fn start(
@@ -41,6 +44,7 @@ fn run(mut recovery_log: RecoveryLog, queue: &Receiver<LogTask>, inputs: &Unboun
     while let Ok(first) = queue.recv() {
         let (mut newest, mut batch, mut waiters, mut recall) = (None, Vec::new(), Vec::new(), None);
         let (mut page, mut confirmations, mut loads) = (None, Vec::new(), Vec::new());
+        let mut forgets_added = false;
         for task in [first].into_iter().chain(queue.try_iter()) {
             match task {
                 LogTask::Save { head, notes, then } => {
@@ -57,9 +61,10 @@ fn run(mut recovery_log: RecoveryLog, queue: &Receiver<LogTask>, inputs: &Unboun
                     (newest, page) = (Some(*head), Some((*next, replaces_all)))
                 }
                 LogTask::Recall(link, copies) => recall = Some((link, copies)),
+                LogTask::ForgetAdded(head) => (newest, forgets_added) = (Some(*head), true),
             }
         }
-        let durable = !waiters.is_empty() || !loads.is_empty() || page.is_some();
+        let durable = !waiters.is_empty() || !loads.is_empty() || page.is_some() || forgets_added;
         let saved = newest.map_or(Ok(()), |head| recovery_log.save(head, &batch, durable));
         let failure = failure_of(saved);
         if let Some(head) = newest.filter(|_| !waiters.is_empty() || page.is_some()) {
@@ -70,6 +75,9 @@ fn run(mut recovery_log: RecoveryLog, queue: &Receiver<LogTask>, inputs: &Unboun
         let loaded_at = newest.filter(|_| !loads.is_empty());
         let confirmed = recovery_log.confirmed.save(&confirmations, loaded_at);
         answer(loads, failure_of(confirmed).as_ref().or(failure.as_ref()));
+        if forgets_added && failure.is_none() {
+            recovery_log.forget_added();
+        }
         if let Some((page, replaces_all)) = page {
             let (bookmark, copies) = (page.next, &mut recovery_log.copies);
             let keep = || match replaces_all {
@@ -84,7 +92,7 @@ fn run(mut recovery_log: RecoveryLog, queue: &Receiver<LogTask>, inputs: &Unboun
         }
         if let Some((link, copies)) = recall {
             let (file, recalled) = match copies {
-                Some((turn, from)) => ("copies", recovery_log.copies.recall(turn, from)),
+                Some((turn, from)) => ("copies", recovery_log.recall_copies(turn, from)),
                 None => ("notes", recovery_log.requests().map(Recalled::Receipts)),
             };
             let recalled = recalled.unwrap_or_else(|error| {

@@ -4,6 +4,8 @@
 //!
 //! Invariant: a spare has all that was ever synced in its file. One that cannot be kept up, as on a
 //! full disk, is deleted, and the next start makes it again.
+//!
+//! Every write also goes to the file's [`Twin`]s, which no read relies on.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
@@ -11,9 +13,12 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
+use crate::chunks::each_chunk;
+use crate::twin::Twin;
+
 /// A disk fails to read this much at a time.
-const BLOCK_BYTES: u64 = 4_096;
-const CHUNK_BYTES: usize = 1 << 20;
+pub(crate) const BLOCK_BYTES: u64 = 4_096;
+const HELPER_STACK_BYTES: usize = 256 << 10;
 /// The extensions of a spare, and of either copy while it is being replaced.
 const SPARE: &str = "spare";
 const UNFINISHED: &str = "new";
@@ -22,6 +27,7 @@ pub(crate) struct PairedFile {
     /// Where the two differ, this one counts.
     pub(crate) own: File,
     spare: Mutex<Option<File>>,
+    twins: Mutex<Vec<Twin>>,
     path: PathBuf,
 }
 
@@ -34,14 +40,15 @@ impl PairedFile {
         let mut file = Self {
             own: options.clone().create(true).open(path)?,
             spare: Mutex::new(options.open(&spare_path).ok()),
+            twins: Mutex::default(),
             path: path.into(),
         };
-        if each_chunk(&file.own, |_, _| Ok(())).is_err() {
+        if each_chunk(&file.own, 0, |_, _| Ok(())).is_err() {
             tracing::error!(
                 file = %path.display(),
                 "the disk cannot read part of a file; replace the disk"
             );
-            if each_chunk(&file, |_, _| Ok(())).is_err() {
+            if each_chunk(&file, 0, |_, _| Ok(())).is_err() {
                 // Neither copy is touched, since the fault may pass.
                 return Ok(file);
             }
@@ -59,8 +66,23 @@ impl PairedFile {
     /// One that has no spare.
     #[cfg(test)]
     pub(crate) fn alone(own: File) -> Self {
-        let (spare, path) = Default::default();
-        Self { own, spare, path }
+        let (spare, twins, path) = Default::default();
+        Self {
+            own,
+            spare,
+            twins,
+            path,
+        }
+    }
+
+    /// Keeps a twin of the file in each of these folders, from the next [`Self::sync_data`] on.
+    pub(crate) fn add_twins(&self, folders: &[PathBuf]) {
+        for path in twins_of(&self.path, folders) {
+            match Twin::open(&path) {
+                Ok(twin) => self.twins().push(twin),
+                Err(error) => warn_of_twin(&path, &error),
+            }
+        }
     }
 
     pub(crate) fn read_all(&self) -> io::Result<Vec<u8>> {
@@ -75,32 +97,35 @@ impl PairedFile {
 
     /// Makes the content durable, and the length.
     pub(crate) fn sync_data(&self) -> io::Result<()> {
-        self.own.sync_data()?;
-        self.repeat_in_spare(File::sync_data)
+        let length = self.length()?;
+        let sync_twins = || {
+            let mut twins = self.twins();
+            twins.iter_mut().for_each(|it| it.sync_with(self, length));
+        };
+        // The twins are synced meanwhile, so that no request waits longer for them.
+        std::thread::scope(|scope| {
+            let helper = std::thread::Builder::new().stack_size(HELPER_STACK_BYTES);
+            if !self.twins().is_empty() && helper.spawn_scoped(scope, sync_twins).is_err() {
+                sync_twins();
+            }
+            self.own.sync_data()?;
+            self.repeat_in_spare(File::sync_data)
+        })
     }
 
     /// Empties the file. The next [`Self::sync_data`] makes that durable.
     pub(crate) fn clear(&self) -> io::Result<()> {
         self.own.set_len(0)?;
+        self.twins().iter_mut().for_each(|it| it.fall_behind(0));
         self.repeat_in_spare(|spare| spare.set_len(0))
     }
 
     fn copy_to(&self, out: &mut impl Write) -> io::Result<()> {
-        each_chunk(self, |_, chunk| out.write_all(chunk))
+        each_chunk(self, 0, |_, chunk| out.write_all(chunk))
     }
 
     fn is_spare_alike(&self) -> bool {
-        let Some(spare) = &*self.spare() else {
-            return false;
-        };
-        let compare = |offset, chunk: &[u8]| {
-            let mut copy = vec![0; chunk.len()];
-            spare.read_exact_at(&mut copy, offset)?;
-            let is_alike = copy == chunk;
-            is_alike.then_some(()).ok_or(ErrorKind::InvalidData.into())
-        };
-        spare.metadata().map(|spare| spare.len()).ok() == self.length().ok()
-            && each_chunk(&self.own, compare).is_ok()
+        (self.spare().as_ref()).is_some_and(|spare| are_alike(&self.own, spare))
     }
 
     fn repeat_in_spare(&self, call: impl FnOnce(&File) -> io::Result<()>) -> io::Result<()> {
@@ -116,6 +141,10 @@ impl PairedFile {
 
     fn spare(&self) -> MutexGuard<'_, Option<File>> {
         self.spare.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn twins(&self) -> MutexGuard<'_, Vec<Twin>> {
+        self.twins.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
@@ -134,8 +163,42 @@ impl FileExt for PairedFile {
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<usize> {
         self.own.write_all_at(bytes, offset)?;
         self.repeat_in_spare(|spare| spare.write_all_at(bytes, offset))?;
+        for twin in self.twins().iter_mut() {
+            twin.write_at(bytes, offset);
+        }
         Ok(bytes.len())
     }
+}
+
+/// Whether two files can be read, and have the same bytes.
+pub(crate) fn are_alike(one: &File, other: &File) -> bool {
+    let compare = |offset, chunk: &[u8]| {
+        let mut copy = vec![0; chunk.len()];
+        other.read_exact_at(&mut copy, offset)?;
+        let is_alike = copy == chunk;
+        is_alike.then_some(()).ok_or(ErrorKind::InvalidData.into())
+    };
+    let length = |file: &File| file.metadata().map(|found| found.len()).ok();
+    length(one) == length(other) && each_chunk(one, 0, compare).is_ok()
+}
+
+/// Durably replaces the twins that a file which [`write`] wrote has in these folders.
+pub(crate) fn write_twins(path: &Path, folders: &[PathBuf], bytes: &[u8]) {
+    for twin in twins_of(path, folders) {
+        if let Err(error) = replace(&twin, |new| new.write_all(bytes)) {
+            warn_of_twin(&twin, &error);
+        }
+    }
+}
+
+fn twins_of(path: &Path, folders: &[PathBuf]) -> Vec<PathBuf> {
+    let name = path.file_name().unwrap_or_default();
+    folders.iter().map(|folder| folder.join(name)).collect()
+}
+
+fn warn_of_twin(path: &Path, error: &io::Error) {
+    let file = path.display();
+    tracing::error!(%error, %file, "cannot copy the recovery log; restart the site to try again");
 }
 
 /// Reads a file that [`write`] wrote, and changes nothing.
@@ -181,19 +244,6 @@ fn remove_spare(path: &Path, cause: &io::Error) -> io::Result<()> {
 
 fn sync_folder_of(path: &Path) -> io::Result<()> {
     File::open(path.with_file_name(""))?.sync_all()
-}
-
-/// Shows `visit` the whole file, a piece and its offset at a time.
-fn each_chunk(
-    file: &impl FileExt,
-    mut visit: impl FnMut(u64, &[u8]) -> io::Result<()>,
-) -> io::Result<()> {
-    let (mut chunk, mut offset) = (vec![0; CHUNK_BYTES], 0);
-    while let length @ 1.. = file.read_at(&mut chunk, offset)? {
-        visit(offset, &chunk[..length])?;
-        offset += length as u64;
-    }
-    Ok(())
 }
 
 #[cfg(test)]

@@ -6,8 +6,8 @@ use tamsin_protocol::hub::{CALL_PATIENTS_MAX, STEP_PAIRS};
 use tamsin_protocol::site::ClientRequest;
 use tamsin_protocol::{
     Answer, DRAFT_PAGE_LINKS, Identifier, LinkAction, LinkChange, LinkRefusal, LinkState, Linked,
-    PERSON_IDENTIFIERS_MAX, PatientLink, Position, Preview, Pseudonym, Query, RecalledChart, Reply,
-    SiteId, Tag, WaitingLink,
+    PERSON_IDENTIFIERS_MAX, PatientLink, Position, Preview, Pseudonym, Query, Reply, SiteId, Tag,
+    WaitingLink,
 };
 use tamsin_records::PatientId;
 
@@ -74,28 +74,6 @@ impl Site {
             kept += some.len();
         }
         Ok(all)
-    }
-
-    /// Whether a recovery has brought back all that was confirmed, so that this site's trail can add no link.
-    pub async fn is_recovered_whole(&self) -> Result<bool, Error> {
-        let nothing = LinkChange::new(Tag::default(), LinkAction::RecallLinks(Vec::new()));
-        Ok(!self.send_links(nothing).await?.withdrawn.is_empty())
-    }
-
-    /// Shows the ledger versions of charts from the audit trail. Returns the charts on which the two disagree.
-    pub async fn recall_charts(&self, charts: &[RecalledChart]) -> Result<Vec<Pseudonym>, Error> {
-        let (parts, mut lacking) = (
-            batches(charts, STEP_PAIRS, RecalledChart::identifiers),
-            Vec::new(),
-        );
-        for some in parts.into_iter().filter(|some| !some.is_empty()) {
-            let action = LinkAction::RecallCharts(some.to_vec());
-            // A chart is its hospital's, whoever has sent it.
-            let reply = self.send_links(LinkChange::new(Tag::default(), action));
-            let rows = reply.await?.still_linked.into_iter();
-            lacking.extend(rows.filter_map(|row| Some(some.get(row)?.id)));
-        }
-        Ok(lacking)
     }
 
     /// The links that wait in this site's drafts, oldest first; or those of one `draft`, which any

@@ -82,7 +82,7 @@ impl Site {
             return Ok(None);
         }
         let aliases = self.aliases(stays.clone()).await?;
-        let (_, obstacles) = self.former_holders(&aliases, false).await?;
+        let (_, obstacles) = self.former_holders(&aliases).await?;
         let held_up = BTreeSet::from_iter(obstacles.iter().flat_map(|(stays, _)| stays).copied());
         stays.retain(|stay| !held_up.contains(stay));
         Ok(obstacles.into_iter().next().map(|(_, reason)| reason))
@@ -90,18 +90,17 @@ impl Site {
 
     /// The predecessors that may hold the stays with these `aliases` too. A secret that is lacking is an
     /// obstacle, unless the operator has declared it lost. So is an alias that is lacking or may be another
-    /// predecessor's, unless the operator has emptied that predecessor, or the erasures `were_accepted` before.
+    /// predecessor's, unless the operator has emptied that predecessor.
     pub(crate) async fn former_holders(
         &self,
         aliases: &Aliases,
-        were_accepted: bool,
     ) -> Result<(Vec<FormerHolder>, Vec<Obstacle>), Error> {
         let (mut holders, mut obstacles) = (Vec::new(), Vec::new());
         let predecessors = self.predecessors().await?;
         if predecessors.is_empty() {
             return Ok((holders, obstacles));
         }
-        let needs_alias = |site| !were_accepted && !self.is_emptied(site);
+        let needs_alias = |site| !self.is_emptied(site);
         let stays_of = |patients: &[Pseudonym]| {
             let of_each = patients
                 .iter()

@@ -299,16 +299,6 @@ impl Site {
         self.with_rules(|rules| rules.has_unknown_loss()).await
     }
 
-    /// Puts patients whom the hospital once held back on its roster, without any record.
-    pub async fn enrol_again(&self, patients: &[Pseudonym]) -> Result<(), Error> {
-        for some in patients.chunks(CALL_PATIENTS_MAX) {
-            if let Outcome::Reply(refusal) = self.run(ClientRequest::Enrol(some.to_vec())).await? {
-                return Err(refusal.into());
-            }
-        }
-        Ok(())
-    }
-
     /// Gives up whatever the site may still lack of that loss.
     pub async fn write_off_unknown_loss(&self) -> Result<(), Error> {
         self.done(ClientRequest::WriteOffUnknownLoss).await

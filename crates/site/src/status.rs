@@ -67,7 +67,7 @@ impl Site {
                 records_missing: rules.records_missing() || rules.has_unknown_loss(),
                 hubs_voting: rules.hubs_voting(),
                 lease_ms: rules.lease_ms(),
-                trouble: rules.trouble().cloned(),
+                trouble: rules.trouble(),
                 quotas_used_up: rules.quotas_used_up().to_vec(),
                 layout_trouble,
                 left_out: serving.left_out(),

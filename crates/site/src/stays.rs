@@ -58,18 +58,14 @@ impl Site {
 
     /// Has each order for a stay take the stay's aliases along, and refuses if one is unknown. Orders that
     /// `were_accepted` before bring the aliases that they had then, and must not wait for others.
-    pub(crate) async fn add_aliases(
-        &self,
-        orders: &mut [ErasureOrder],
-        were_accepted: bool,
-    ) -> Result<(), Error> {
+    pub(crate) async fn add_aliases(&self, orders: &mut [ErasureOrder]) -> Result<(), Error> {
         let ids = orders.iter().map(|order| order.pseudonym);
         let stays = Vec::from_iter(ids.filter(|id| id.is_stay()));
         if stays.is_empty() {
             return Ok(());
         }
         let aliases = self.aliases(stays).await?;
-        let (predecessors, obstacles) = self.former_holders(&aliases, were_accepted).await?;
+        let (predecessors, obstacles) = self.former_holders(&aliases).await?;
         if let Some((_, reason)) = obstacles.into_iter().next() {
             return Err(reason);
         }

@@ -1,11 +1,10 @@
-"""Sending the lost calls again after a restore must not erase a stranger whose link was restored and withdrawn again (promises 38 and 39).
+"""After the backup, a link is restored and withdrawn again, and another is made. After a restore of every node, no call may need sending again, since that once erased the stranger (promises 38 and 39).
 
 With `control`, the first withdrawal comes after the backup."""
 
 import sys
-import time
 
-from common import erase, put, rows, say
+from common import erase, put, rows
 from harness import Cluster, need, run
 from lost_ledger_steps import holds
 from whole_restores import back_up_all, restore_all
@@ -30,17 +29,12 @@ def check() -> str:
         c.ask("site-1", *call)
     erase(c, "site-1", "anna")
     restore_all(c, taken)
-    need(holds(c, "site-2", "carl"), "set-up: he was erased before the resend")
-    say(c.ask("site-1", "/v1/status")["trouble"])
-    replies = [
-        c.until("an answer", lambda: (r := c.call("site-1", *call)).status != 503 and r).status
-        for call in calls[night:]
-    ]
-    time.sleep(3)
-    need(
-        holds(c, "site-2", "carl"),
-        f"BUG: sending the lost calls again has erased a stranger; they got {replies}",
-    )
+    troubles = [state["trouble"] for state in c.statuses()]
+    need(not any(troubles), f"BUG: a site asks for something after the restore: {troubles}")
+    erase(c, "site-1", "bob")
+    need(not holds(c, "site-2", "bob2"), "BUG: a link since the backup is lost")
+    need(c.ask("site-1", "/v1/links", link)["withdrawn"] == [1], "BUG: the last withdrawal is lost")
+    need(holds(c, "site-2", "carl"), "BUG: a stranger is erased")
     return "ok"
 
 

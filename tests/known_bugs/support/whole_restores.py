@@ -20,7 +20,7 @@ def back_up_all(c: Cluster) -> dict[str, Path]:
 
 
 def restore_all(c: Cluster, taken: dict[str, Path]) -> None:
-    """By the runbook, which keeps each site's trail."""
+    """As the runbook of 58204880 does, which keeps each site's trail."""
     time.sleep(2)
     c.kill(*c.nodes)
     for node, backup in taken.items():

@@ -65,7 +65,7 @@ impl World<'_> {
     /// decisions that conflict with the ledger's, and its operator then accepts the ledger's.
     pub(crate) fn contested(&mut self, site: usize) -> Option<Digest> {
         let oracle = &mut self.env.oracle;
-        match *self.sites[site].as_ref()?.site.trouble()? {
+        match self.sites[site].as_ref()?.site.trouble()? {
             Trouble::Contested(_, fingerprint) if oracle.rolled_back => return Some(fingerprint),
             Trouble::Contested(reason, _) | Trouble::Unapproved(reason) => {
                 oracle.violation = Some(Violation::RefusedDecisions(site_id(site), reason))

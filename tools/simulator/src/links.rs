@@ -206,12 +206,6 @@ impl Links {
             LinkAction::Long(..) | LinkAction::Report(..) => {
                 unreachable!("simulated requests fit one call")
             }
-            LinkAction::RecallWithdrawals(_)
-            | LinkAction::RecallLinks(_)
-            | LinkAction::RecallRestorations(_)
-            | LinkAction::RecallCharts(_) => {
-                unreachable!("simulated sites have no audit trail")
-            }
         };
         let sent = Sent {
             state,

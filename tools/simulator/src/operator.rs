@@ -141,6 +141,8 @@ impl World<'_> {
             witnessed: None,
             may_have_forgotten: false,
             roster: Default::default(),
+            added: Default::default(),
+            trail: Default::default(),
         };
         let pseudonyms: Vec<_> = Patients(dice.bits().into()).pseudonyms().collect();
         let mut calls = forbidden_calls(site, &pseudonyms, ledger);

@@ -253,7 +253,7 @@ impl SiteProcess {
             self.carry_out(env, disk, output);
         }
         self.step_engine(env, disk);
-        if let Some(&Trouble::Forged(why)) = self.site.trouble() {
+        if let Some(Trouble::Forged(why)) = self.site.trouble() {
             let violation = Violation::RefusedVersion(site_id(self.index), why);
             env.oracle.violation.get_or_insert(violation);
         }
@@ -282,7 +282,7 @@ impl SiteProcess {
             env.counts.farewells += u64::from(message == ToSite::Farewell);
             let lost = self.check_welcome(env, link, &message);
             self.site.receive(env.clock(node), message, &self.engine);
-            if self.site.trouble() != Some(&Trouble::Forked) && self.site.leaving().is_none() {
+            if self.site.trouble() != Some(Trouble::Forked) && self.site.leaving().is_none() {
                 self.shown_lost |= lost;
             }
         } else if message == ToSite::Greeting {
@@ -456,6 +456,10 @@ impl SiteProcess {
                 disk.recovery_log.memory.configuration = Some(configuration)
             }
             Output::RememberLosses(losses) => disk.recovery_log.memory.losses = losses,
+            Output::ForgetAddedLogs(_) => disk.recovery_log.memory.added = Default::default(),
+            Output::RememberCheckedTrail(_) | Output::ReadTrail { .. } => {
+                unreachable!("simulated sites have no audit trail")
+            }
             Output::Recall => self
                 .greeted_by
                 .iter()

@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::response::{IntoResponse, NoContent, Response};
 use itertools::Itertools;
-use tamsin_client::shapes::{Chart, Charts, ChartsReply, LinkCall, Timestamp};
+use tamsin_client::shapes::{Chart, Charts, ChartsReply, Timestamp};
 use tamsin_node::access::Role;
 use tamsin_office::{Action, Event};
 use tamsin_protocol::{
@@ -62,22 +62,15 @@ pub async fn assert_charts(
         other => other,
     })?;
     let identifiers = app.site.with_systems(&ids, pseudonyms.clone());
-    let lists = lists(&charts, &identifiers);
     let assertions = assertions(&app, &charts, &ids, identifiers).await?;
     if check.check_only {
         return Ok(NoContent.into_response());
     }
 
     let (who, may_erase) = (&caller.name, caller.may(Role::Erase));
-    super::follower::check_links(&app).await?;
     app.site.ensure_spellings_are_known().await?;
     link_spellings(&app, who, may_erase, &ids).await?;
-    let mut event = Event::new(Action::Linked, who).about(pseudonyms);
-    event.link_call = Some(LinkCall::of_charts(
-        is_limited(&caller),
-        &lists,
-        &assertions,
-    ));
+    let event = Event::new(Action::Linked, who).about(pseudonyms);
     app.office.record_if_room(event).await?;
     let mut linked = app
         .site
@@ -123,19 +116,6 @@ fn named_by(chart: &Chart) -> Vec<(&String, Relation)> {
     ];
     let lists = lists.into_iter();
     Vec::from_iter(lists.flat_map(|(ids, relation)| ids.iter().map(move |id| (id, relation))))
-}
-
-/// See [`LinkCall::has_charts`].
-fn lists(charts: &[Chart], identifiers: &[Identifier]) -> Vec<Vec<Identifier>> {
-    let lengths = |chart: &Chart| {
-        [
-            1 + chart.merged.len() + chart.numbers.len(),
-            chart.former.len(),
-        ]
-    };
-    let mut identifiers = identifiers.iter().copied();
-    let list = |length| identifiers.by_ref().take(length).collect();
-    charts.iter().flat_map(lengths).map(list).collect()
 }
 
 /// The ids of all charts in order, and the row of each.

@@ -7,13 +7,13 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use tamsin_office::{Event, Weight};
+use tamsin_client::shapes::Timestamp;
+use tamsin_office::Weight;
 use tamsin_protocol::trail::{TrailMark, TrailPlace};
 use tamsin_protocol::{Answer, Query, Quota};
 use tamsin_site::Error;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
-use super::lost_requests;
 use crate::app::App;
 use crate::hospitals::label;
 use crate::problem::{Refusal, Result};
@@ -25,21 +25,13 @@ const MARK_PERIOD: Duration = Duration::from_secs(1);
 const RETRY_PERIOD: Duration = Duration::from_millis(250);
 /// How long a reader of the trail waits for a hub, and a mark for a deposit.
 const PATIENCE: Duration = Duration::from_secs(3);
-/// How long a request waits for a restored trail to be compared with the ledger.
-const COMPARISON_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Follows the ledger for ever.
 pub async fn run(app: App) {
     let mut marks = app.office.marks();
     loop {
         marks.mark_unchanged();
-        let was_connected = app.site.with_rules(|rules| rules.is_connected()).await;
-        let outcome = follow(&app).await;
-        // Neither a full disk nor hospitals that are down may keep a restored site from serving for good.
-        if outcome.is_err() && matches!(was_connected, Ok(true)) {
-            _ = lost_requests::let_site_serve(&app).await;
-        }
-        match outcome {
+        match follow(&app).await {
             // A removed hospital still follows its patients, but may add nothing to the ledger.
             Ok(()) | Err(Refusal::Site(Error::Removed)) => {
                 sleep(MARK_PERIOD).await;
@@ -55,21 +47,7 @@ async fn follow(app: &App) -> Result<()> {
     fetch(app).await?;
     // A long deposit is made before the lock is taken, so that no answer's mark waits behind it.
     app.deposits.deposit().await;
-    let mut place = app.trail_place.lock().await;
-    let outcome = mark(app, &mut place, false).await;
-    // The rest of the comparison may wait for hospitals that are down.
-    let is_held_up = matches!(&outcome, Err(Refusal::Site(error)) if place.is_some() || error.is_for_want_of_keepers());
-    if is_held_up && has_links_to_show(app) {
-        lost_requests::show_links_only(app).await?;
-        app.trail_marks
-            .are_links_shown
-            .store(true, Ordering::SeqCst);
-    }
-    outcome
-}
-
-fn has_links_to_show(app: &App) -> bool {
-    app.office.has_links_to_show() && !app.trail_marks.are_links_shown.load(Ordering::SeqCst)
+    mark(app, &mut *app.trail_place.lock().await, false).await
 }
 
 /// Returns once the ledger knows of all that is durable in the trail, and so would show its loss, and
@@ -95,35 +73,9 @@ pub async fn make_known(app: &App, event: i64, weight: Weight) -> Result<()> {
     app.deposits.ensure_fetched().await?;
     let mut place = app.trail_place.lock().await;
     if !is_marked() {
-        let held_deposits_back = app.office.has_links_to_show();
-        lost_requests::note(app, catch_up(app, &mut place).await?).await?;
+        catch_up(app, &mut place).await?;
         let mark = *app.office.marks().borrow();
-        if held_deposits_back {
-            deposit_before_marking(app).await;
-        }
         send(app, mark).await?;
-    }
-    Ok(())
-}
-
-/// Returns once no registry's list counts a request that the ledger has lost.
-pub async fn check_registries(app: &App) -> Result<()> {
-    fetch(app).await?;
-    let mut place = app.trail_place.lock().await;
-    lost_requests::note(app, catch_up(app, &mut place).await?).await
-}
-
-/// Returns once no erasure can follow a link whose withdrawal only this site's trail remembers.
-pub async fn check_links(app: &App) -> Result<()> {
-    let deadline = Instant::now() + COMPARISON_PATIENCE;
-    // The follower makes the comparison, so that no caller who gives up can cut it short.
-    while has_links_to_show(app) && !app.site.with_rules(|rules| rules.is_removed()).await? {
-        if Instant::now() >= deadline {
-            let reason =
-                "this site was restored, and has yet to compare its audit trail with the ledger";
-            return Err(Error::unavailable(reason).into());
-        }
-        sleep(RETRY_PERIOD).await;
     }
     Ok(())
 }
@@ -132,7 +84,6 @@ pub async fn check_links(app: &App) -> Result<()> {
 /// and so the caller may have it sent `even_if_known`.
 async fn mark(app: &App, place: &mut Option<TrailPlace>, even_if_known: bool) -> Result<()> {
     let witnessed = catch_up(app, place).await?;
-    lost_requests::note(app, witnessed).await?;
     let mark = *app.office.marks().borrow();
     // Events that cannot be deposited, as when the quota is used up, must still be missed.
     deposit_before_marking(app).await;
@@ -188,6 +139,7 @@ async fn catch_up(app: &App, place: &mut Option<TrailPlace>) -> Result<TrailMark
     let (site, office) = (&app.site, &app.office);
     let names = site.names().await?;
     loop {
+        let asked_at = Timestamp::now();
         let page = match site.ask(Query::Trail(*place)).await? {
             Answer::Trail(page) => page,
             other => return Err(other.into()),
@@ -197,8 +149,8 @@ async fn catch_up(app: &App, place: &mut Option<TrailPlace>) -> Result<TrailMark
             office.note_stored_duplicates(&site.engine().earlier_copies());
         }
         let (own, tag_of) = (site.config().id, |who: &str| site.tag_of(who));
-        let mut lines = office.lines_for(own, &page.items, |site| label(site, &names), tag_of);
-        add_vouchers(app, &mut lines).await?;
+        let (lead_ms, label) = (lead_ms(asked_at, page.as_of_ms), |site| label(site, &names));
+        let lines = office.lines_for(own, &page.items, lead_ms, label, tag_of);
         lines.into_iter().for_each(|line| office.note(line));
         *place = Some(page.reached);
         // Waiting for the disk keeps a long history from piling up in memory.
@@ -209,18 +161,9 @@ async fn catch_up(app: &App, place: &mut Option<TrailPlace>) -> Result<TrailMark
     }
 }
 
-async fn add_vouchers(app: &App, lines: &mut [Event]) -> Result<()> {
-    if lines.is_empty() {
-        return Ok(());
-    }
-    let erased = lines.iter().map(|line| line.pseudonyms.clone());
-    match app.site.ask(Query::Vouchers(erased.collect())).await {
-        Ok(Answer::Vouchers(vouchers)) => {
-            std::iter::zip(lines, vouchers).for_each(|(line, voucher)| line.voucher = voucher);
-            Ok(())
-        }
-        // A hub of the previous release gives none, and a removed hospital could use none.
-        Err(Error::NotFound | Error::Removed) => Ok(()),
-        other => Err(other?.into()),
-    }
+/// The least by which this site's clock must be ahead of the hub's, or behind it, to explain an answer
+/// that has just come.
+fn lead_ms(asked_at: Timestamp, hubs_time_ms: Option<u64>) -> i64 {
+    let lead = |time: Timestamp| hubs_time_ms.map_or(0, |hubs| time.0 as i64 - hubs as i64);
+    lead(asked_at).max(0) + lead(Timestamp::now()).min(0)
 }

@@ -68,7 +68,6 @@ pub async fn link(
         return Ok(NoContent.into_response());
     }
     let (who, may_erase) = (&caller.name, caller.may(Role::Erase));
-    super::follower::check_links(&app).await?;
     app.site.ensure_spellings_are_known().await?;
     link_spellings(&app, who, may_erase, &ids).await?;
     let sender = Sender {
@@ -365,7 +364,6 @@ pub(super) async fn erase_late_ends(
         return Ok(Vec::new());
     }
     app.deposits.ensure_limits_are_known().await?;
-    super::follower::check_links(app).await?;
     let review = Review::of_request(app, drafts::waiting_ends(&late), None).await?;
     if !app
         .office

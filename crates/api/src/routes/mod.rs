@@ -16,15 +16,13 @@ mod lease;
 mod lineage;
 mod links;
 mod lists;
-mod lost_links;
-pub mod lost_requests;
+pub mod lost_lines;
 mod members;
 mod model;
 mod predict;
 mod preview;
 mod proof;
 mod proposals;
-mod recalled_links;
 mod records;
 mod recovery;
 pub mod registries;
@@ -88,6 +86,8 @@ pub fn lanes() -> Vec<(Lane, OpenApiRouter<App>)> {
             proof::head, proof::entry, proof::keys
         ),
         lane!(&[Erase, Audit], 16 => proof::certificates),
+        lane!(&[Erase, Audit], 4 => lost_lines::list_lost),
+        lane!(&[Erase], 4 => lost_lines::decide_lost),
         lane!(&[Admin], 16 => recovery::consent, records::write_off, records::name_known, workers::write_off),
         lane!(&[Admin], 4 => model::propose, model::abandon, model::switch, scoring::note_score),
         lane!(&[Admin], 2 => scoring::try_candidate, scoring::try_weights),

@@ -1,23 +1,16 @@
-//! What an audit trail keeps of a call that made or withdrew links, besides its pseudonyms.
+//! What an audit trail keeps of a call that restored or took back links, besides its pseudonyms.
 
 use serde::{Deserialize, Serialize};
-use tamsin_protocol::{Assertion, Identifier, Pseudonym, RecalledChart, Tag};
+use tamsin_protocol::{Identifier, Pseudonym, Tag};
 
 /// Which of an event's pseudonyms were in one list, and in which systems.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LinkCall {
     /// Whether the caller spoke only for its own hospital.
     pub is_limited: bool,
-    /// Whether each two lists are a chart: its id with its merges and numbers, and then its former numbers.
-    pub has_charts: bool,
-    /// The [digest](tamsin_protocol::Traits::digest) of what each chart states of its patient.
-    traits: Vec<u32>,
-    /// When each chart was last changed, if it says.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    updated_s: Vec<Option<u32>>,
     /// The links of a cancelled draft. Its event has only the ends that were waiting.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    cancelled: Vec<[Identifier; 2]>,
+    pub cancelled: Vec<[Identifier; 2]>,
     systems: Vec<Tag>,
     /// For each run of like lists: how many there are, and the places of their identifiers' `systems`.
     runs: Vec<(usize, Vec<usize>)>,
@@ -43,22 +36,9 @@ impl LinkCall {
         }
         Self {
             is_limited,
-            has_charts: false,
-            traits: Vec::new(),
-            updated_s: Vec::new(),
             cancelled: Vec::new(),
             systems,
             runs,
-        }
-    }
-
-    /// The same for lists that [are charts](Self::has_charts).
-    pub fn of_charts(is_limited: bool, lists: &[Vec<Identifier>], charts: &[Assertion]) -> Self {
-        Self {
-            has_charts: true,
-            traits: Vec::from_iter(charts.iter().map(|each| each.chart.traits.digest())),
-            updated_s: Vec::from_iter(charts.iter().map(|each| each.updated_s)),
-            ..Self::new(is_limited, lists)
         }
     }
 
@@ -70,19 +50,6 @@ impl LinkCall {
         }
     }
 
-    /// The charts of the call, if it has any, given the `pseudonyms` of its event.
-    pub fn charts(&self, pseudonyms: &[Pseudonym]) -> Vec<RecalledChart> {
-        let current = self.lists(pseudonyms).into_iter().step_by(2);
-        let chart = |(place, (list, &traits)): (usize, (Vec<Identifier>, &u32))| RecalledChart {
-            id: list[0].pseudonym,
-            kept: list.iter().map(|id| id.pseudonym).collect(),
-            dropped: Default::default(),
-            traits,
-            updated_s: self.updated_s.get(place).copied().flatten(),
-        };
-        current.zip(&self.traits).enumerate().map(chart).collect()
-    }
-
     /// The lists of the call, given the `pseudonyms` of its event.
     pub fn lists(&self, pseudonyms: &[Pseudonym]) -> Vec<Vec<Identifier>> {
         let (runs, mut pseudonyms) = (self.runs.iter(), pseudonyms.iter());
@@ -92,7 +59,6 @@ impl LinkCall {
             system: self.systems[place],
         };
         let list = |places| Vec::from_iter(std::iter::zip(places, &mut pseudonyms).map(identifier));
-        let cancelled = self.cancelled.iter().map(Vec::from);
-        lists.map(list).chain(cancelled).collect()
+        lists.map(list).collect()
     }
 }

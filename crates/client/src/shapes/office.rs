@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use tamsin_protocol::trail::{FormerStay, TrailMark};
-use tamsin_protocol::{Pseudonym, Voucher};
+use tamsin_protocol::Pseudonym;
+use tamsin_protocol::trail::TrailMark;
 use utoipa::ToSchema;
 
 use super::{LinkCall, Timestamp};
@@ -280,7 +280,8 @@ pub enum Action {
     RegistryRequestsLost,
     /// No id of the list that the registry in `reference` last sent is or was held. The `detail` has the likely cause.
     RegistryListUnmatched,
-    /// The ledger had lost these erasures, which the trail shows that it had taken. The site asked for them again.
+    /// The ledger had lost these erasures, and the site asked for them again. Only earlier releases wrote
+    /// this event and the next three.
     ErasuresRestored,
     /// The ledger lacks these requests, and the trail cannot show whether it had taken them. Somebody must ask again.
     RequestsLost,
@@ -304,6 +305,10 @@ pub enum Action {
     WithdrawalConfirmed,
     /// The ledger accepted a restoration of these identifiers' links. Rows that it skipped are left out.
     RestorationConfirmed,
+    /// An officer had the ledger do again what it had lost of an earlier line.
+    LossConfirmed,
+    /// An officer decided that the ledger goes on without what it lacks of an earlier line.
+    LossDismissed,
 }
 
 impl fmt::Display for Action {
@@ -366,18 +371,10 @@ pub struct Event {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(ignore, value_type = Option<Object>)]
     pub witnessed: Option<TrailMark>,
-    /// For `patients_erased`, the ids that its stays had at the hospital's old sites. No reply has this either.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    #[schema(ignore, value_type = Vec<Object>)]
-    pub former_stays: Vec<FormerStay>,
-    /// For `linked_identifiers_erased`, the identifier whose request took each along. No reply has this either.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    #[schema(ignore, value_type = Object)]
-    pub erased_with: BTreeMap<Pseudonym, Pseudonym>,
-    /// For erasures that were read from the ledger, the hubs' word on their request. No reply has this either.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[schema(ignore, value_type = Option<Object>)]
-    pub voucher: Option<Voucher>,
+    /// Whether the site kept its recovery log beside the trail when it wrote this. No reply has this either.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[schema(ignore)]
+    pub is_logged: bool,
     /// For a list's draft, the real numbers of which it names only rewritten ones. No reply has this either.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[schema(ignore, value_type = Vec<String>)]
@@ -442,21 +439,13 @@ impl Event {
             was_searched: false,
             link_call: None,
             witnessed: None,
-            erased_with: BTreeMap::new(),
-            former_stays: Vec::new(),
-            voucher: None,
+            is_logged: false,
             unmeant: Vec::new(),
             asked_at_site: None,
             since: None,
             detail: None,
             pseudonyms: Vec::new(),
         }
-    }
-
-    /// Whether it is a call that made links or took them back.
-    pub fn changes_links(&self) -> bool {
-        use Action::{Linked, LinksRestored, Unlinked};
-        self.link_call.is_some() || matches!(self.action, Linked | LinksRestored | Unlinked)
     }
 
     /// The same event, concerning these patients.

@@ -11,7 +11,7 @@ use crate::runs::RunNews;
 use crate::trail::Deposit;
 use crate::{
     CARRIERS_MAX, Call, CallId, Commitment, Endorsement, ErasureOrder, Event, Pseudonym, Query,
-    Reply, RosterStatus, SiteId, Vouched, Wanted,
+    Reply, RosterStatus, SiteId, Wanted,
 };
 
 /// The most patients, or links, in one call.
@@ -47,10 +47,11 @@ impl EntryBuilder<'_> {
                 Err(Reply::held_back())
             }
             Call::Query(query) => return DeferredReply::Answer(id, query),
-            Call::Erase(orders) => return self.take_orders(quotas, site, id, &orders, None),
-            Call::EraseAgain(orders, vouchers) => {
-                return self.take_orders(quotas, site, id, &orders, Some(&vouchers));
-            }
+            Call::Erase(orders) => return self.take_orders(quotas, site, id, &orders),
+            Call::CheckTrail(lines) => match self.check_trail(quotas, site, lines) {
+                Ok(reply) => return DeferredReply::Reply(id, reply),
+                Err(refusal) => Err(refusal),
+            },
             Call::Link(change) => match self.change_links(quotas, site, &change) {
                 Ok(reply) => return DeferredReply::Linked(id, reply),
                 Err(refusal) => Err(refusal),
@@ -157,11 +158,10 @@ impl EntryBuilder<'_> {
         site: SiteId,
         id: CallId,
         orders: &[ErasureOrder],
-        vouchers: Option<&[Vouched]>,
     ) -> DeferredReply {
         let orders = self.first_step_of(orders);
         let asked = orders.iter().map(|order| order.pseudonym);
-        match self.erase(quotas, site, orders, vouchers) {
+        match self.erase(quotas, site, orders) {
             Ok(()) => DeferredReply::Statuses(id, asked.collect()),
             Err(refusal) => DeferredReply::Reply(id, refusal),
         }
@@ -240,6 +240,7 @@ impl EntryBuilder<'_> {
                 | Call::RestoreSeals(_)
                 | Call::Vouch { .. }
                 | Call::Excuse(_)
+                | Call::CheckTrail(_)
                 | Call::Endorse(_)
                 | Call::NoteUnknownLoss(_)
         );
@@ -465,11 +466,7 @@ impl Call {
                 | Query::FormerHolders(pseudonyms)
                 | Query::Unclaimed(pseudonyms),
             ) => pseudonyms.len(),
-            Self::EraseAgain(orders, vouchers) => {
-                let vouched: usize = vouchers.iter().map(|(_, ids)| ids.len().max(1)).sum();
-                vouched.max(orders.iter().map(ErasureOrder::identifiers).sum())
-            }
-            Self::Query(Query::Vouchers(lines)) => lines.iter().map(|ids| ids.len().max(1)).sum(),
+            Self::CheckTrail(lines) => lines.iter().map(|line| line.deeds.len().max(1)).sum(),
             Self::Query(Query::Withdrawn(pairs)) => 2 * pairs.len(),
             Self::Link(change) => change.links(),
             Self::Confirm(seals) | Self::RestoreSeals(seals) => seals.len(),

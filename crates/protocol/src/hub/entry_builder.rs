@@ -36,15 +36,13 @@ pub(super) struct LinkReply {
     pub(super) asserted: Vec<[Pseudonym; 2]>,
     /// Whether it withdrew them.
     pub(super) withdraws: bool,
-    /// Whether the call came from an audit trail. Requests wait for it, so it needs no more copies than they do.
-    pub(super) is_recalled: bool,
 }
 
 /// What a session is owed once the write in flight succeeds.
 pub(super) enum DeferredReply {
     Greet,
     Farewell,
-    Welcome(Hello),
+    Welcome(Box<Hello>),
     Grant(Incarnation, Millis),
     Renewal(Incarnation, Millis),
     Reply(CallId, Reply),
@@ -84,6 +82,10 @@ pub(super) struct EntryBuilder<'a> {
     pub(super) unnoted: BTreeSet<SiteId>,
     /// The members that a halt cannot do without, and that may therefore be removed during it.
     pub(super) removable: Vec<SiteId>,
+    /// Whether every site that a halt waits for has given back its copies.
+    pub(super) is_all_given_back: bool,
+    /// The sites whose audit trails show a loss, although the ledger is not halted.
+    pub(super) trails_ahead: Vec<SiteId>,
     /// The sound copies that the last call gave back in a halt.
     pub(super) taken_back: Vec<CopyName>,
     /// What the last call gave back of removed hospitals' rosters.
@@ -118,6 +120,8 @@ impl<'a> EntryBuilder<'a> {
             draft_ids: BTreeSet::new(),
             unnoted: BTreeSet::new(),
             removable: Vec::new(),
+            is_all_given_back: false,
+            trails_ahead: Vec::new(),
             taken_back: Vec::new(),
             roster_copies: Vec::new(),
             enrolling: BTreeSet::new(),

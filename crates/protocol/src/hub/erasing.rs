@@ -10,7 +10,7 @@ use super::recovery::{HeldBack, may_follow_links, parts_completed_first};
 use crate::state::{Crossing, Effort, Graph, ends};
 use crate::{
     Author, ErasureOrder, ErasureRequest, Event, LinkRefusal, LogIndex, Origin, PairRemark,
-    PatientLink, Position, Pseudonym, Reply, SiteId, Vocabulary, Vouched,
+    PatientLink, Position, Pseudonym, Reply, SiteId, Vocabulary,
 };
 
 /// One entry erases about this many identifiers at most, and its persons list about as many, which
@@ -55,13 +55,6 @@ impl Batch {
         if let Some(origin) = origin {
             self.origins.insert(request.pseudonym, origin);
         }
-    }
-
-    /// See [`ErasureOrder::unasked`]. The identifier is a person by itself, since its links are lost.
-    fn open_unasked(&mut self, mut request: ErasureRequest, origin: Origin) {
-        (request.asked, request.linked) = (false, true);
-        self.open(request, Some(origin));
-        self.add_person([request.pseudonym].into());
     }
 
     /// Notes that somebody has asked for an identifier that is erased already, if that is news.
@@ -122,14 +115,12 @@ impl EntryBuilder<'_> {
         erased.max(self.listed + batch.listed) >= IDENTIFIERS_MAX
     }
 
-    /// Carries out all the orders, or none if one approves a draft that has been cancelled. If the ledger
-    /// has lost them, they come with `vouchers`. One that those cover keeps its time, its hospital and its asker.
+    /// Carries out all the orders, or none if one approves a draft that has been cancelled.
     pub(super) fn erase(
         &mut self,
         quotas: &mut Quotas,
         site: SiteId,
         orders: &[ErasureOrder],
-        vouchers: Option<&[Vouched]>,
     ) -> Outcome {
         let is_overtaken = |order: &ErasureOrder| {
             let approved = order.approves.as_deref();
@@ -146,10 +137,7 @@ impl EntryBuilder<'_> {
             return Err(Reply::Forbidden(reason.into()));
         }
         let is_linked = |id| !self.is_erased(id) && !self.links.is_alone(id);
-        // A site that asks again follows links only to those whom the lost ledger had erased.
-        self.await_trails(|| {
-            vouchers.is_none() && orders.iter().any(|order| is_linked(order.pseudonym))
-        })?;
+        self.await_trails(|| orders.iter().any(|order| is_linked(order.pseudonym)))?;
         let may_follow = may_follow_links(self.state);
         // A review cannot be carried out later, because the ledger does not keep what was shown.
         let rests_on_links = |order: &ErasureOrder| {
@@ -166,26 +154,17 @@ impl EntryBuilder<'_> {
         let asked = asked.filter(|&id| !self.links.is_alone(id));
         self.hold_bridges(asked.filter(|&id| !self.is_erased(id)).collect_vec());
         let position = self.next_position();
-        let membership = self.state.governance().membership();
-        let read = |vouched| self.receipt_key.read_voucher(membership, vouched);
-        let acceptances: HashMap<_, _> = vouchers.into_iter().flatten().flat_map(read).collect();
         let (mut batch, mut outcome) = (Batch::default(), Ok(()));
         let (mut remarks, mut named_again) = (Vec::new(), Vec::new());
         let (mut requested, mut contested) = (Vec::new(), Vec::new());
         let (events_before, links_before) = (self.events.len(), self.links.clone());
         for order in orders {
-            let first = acceptances.get(&order.pseudonym);
-            let accepted_ms = first.map_or(self.wall_ms, |first| first.accepted_ms);
-            // A stay is held by the site that its request names.
-            let of_patient = first.filter(|_| !order.pseudonym.is_stay());
             let mut request = ErasureRequest {
-                asked_at: of_patient.map(|first| first.asked_at),
                 position,
                 reviewed: order.reviewed.is_some(),
-                ..ErasureRequest::new(order.pseudonym, accepted_ms)
+                ..ErasureRequest::new(order.pseudonym, self.wall_ms)
             };
             match self.request_for(&batch, order.pseudonym) {
-                Some(_) if order.is_unasked() => {}
                 Some(earlier) => {
                     if order.approves.is_none() {
                         named_again.push((order, !earlier.asked));
@@ -210,17 +189,10 @@ impl EntryBuilder<'_> {
                     let index = batch.requests.len();
                     // See `State::stay_and_aliases`.
                     request.reviewed &= !self.has_alias(&batch, order, true);
-                    let requester = first.and_then(|first| first.requester);
                     let origin = Origin {
-                        requester: requester.unwrap_or(order.requester),
+                        requester: order.requester,
                         erased_with: None,
                     };
-                    // An id under which records lie is their patient's, and its erasure must be listed.
-                    let holder = || self.state.erasures().waiting_for(order.pseudonym).next();
-                    if order.is_unasked() && holder().is_none() {
-                        batch.open_unasked(request, origin);
-                        continue;
-                    }
                     let mut crossing = self.crossing_as_previewed(&links_before, order);
                     if !may_follow && self.links.has_charts() {
                         crossing
@@ -510,7 +482,7 @@ impl EntryBuilder<'_> {
     pub(super) fn resolve_persons(&mut self, held_back: &mut HeldBack) {
         let erasures = self.state.erasures();
         let may_follow =
-            may_follow_links(self.state) && self.state.unshown_trails().next().is_none();
+            may_follow_links(self.state) && self.state.unchecked_trails().next().is_none();
         let mut seen = BTreeSet::new();
         let start = held_back.next.filter(|_| !may_follow).unwrap_or_default();
         for (place, pseudonym, erasure) in erasures.unresolved_from(start) {

@@ -85,7 +85,7 @@ impl Attempt<'_> {
 
     /// A link that the ledger does not know is withdrawn too, and so is one that was withdrawn before:
     /// the ledger may have lost a word to the contrary, and not know it yet.
-    fn retract(
+    pub(super) fn retract(
         &mut self,
         reply: &mut LinkReply,
         Sender { author, is_limited }: Sender,
@@ -185,11 +185,6 @@ impl<'a> EntryBuilder<'a> {
         }
         let local = &change.local_systems;
         match &change.action {
-            _ if change.is_recalled() && self.has_recovered_all_for(site) => Ok(LinkReply {
-                is_recalled: true,
-                withdrawn: vec![0],
-                ..LinkReply::default()
-            }),
             LinkAction::Add(lists) => self.link(quotas, sender, local, lists, false, Purpose::Load),
             LinkAction::AddForErasure(lists) => {
                 self.link(quotas, sender, local, lists, false, Purpose::Erasure)
@@ -202,10 +197,6 @@ impl<'a> EntryBuilder<'a> {
             }
             LinkAction::Cancel(links) => self.cancel(quotas, sender, links),
             LinkAction::Assert(charts) => self.assert_charts(quotas, sender, charts),
-            LinkAction::RecallWithdrawals(lists) => self.recall_withdrawals(quotas, sender, lists),
-            LinkAction::RecallLinks(lists) => self.recall_links(quotas, sender, lists, false),
-            LinkAction::RecallRestorations(lists) => self.recall_links(quotas, sender, lists, true),
-            LinkAction::RecallCharts(charts) => self.recall_charts(quotas, sender, charts),
             LinkAction::Long(state, lists) => {
                 self.accept_long(quotas, sender, change, (*state, lists))
             }

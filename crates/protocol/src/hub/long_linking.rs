@@ -133,9 +133,7 @@ impl EntryBuilder<'_> {
                 }
                 _ => change.pseudonyms(),
             },
-            Call::Erase(orders) | Call::EraseAgain(orders, _) => {
-                orders.iter().map(|order| order.pseudonym).collect()
-            }
+            Call::Erase(orders) => orders.iter().map(|order| order.pseudonym).collect(),
             Call::Query(Query::Preview(ids)) => ids.clone(),
             Call::Query(Query::Withdrawn(pairs)) => pairs.concat(),
             _ => return true,

@@ -32,7 +32,6 @@ mod owed_transfer;
 mod pace;
 mod quota;
 mod reach;
-mod recalled_links;
 mod reconfiguring;
 mod recovery;
 mod relay;
@@ -45,6 +44,7 @@ mod session;
 mod settings;
 mod slots;
 mod stay_transfer;
+mod trail_checking;
 mod vacancy;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -158,12 +158,6 @@ impl Hub {
     /// What the ledger adds up to, as far as this hub has read.
     pub fn state(&self) -> &State {
         &self.state
-    }
-
-    /// The answer to [`Query::Vouchers`](crate::Query::Vouchers).
-    pub fn vouchers(&self, site: SiteId, lines: &[Vec<crate::Pseudonym>]) -> crate::Answer {
-        let voucher = |line: &Vec<_>| self.state.voucher(self.settings.receipt_key, site, line);
-        crate::Answer::Vouchers(lines.iter().map(voucher).collect())
     }
 
     /// Whether this hub believes that it leads.

@@ -10,6 +10,7 @@ use super::roster_transfer::RosterTransfer;
 use super::sent_versions::SentVersions;
 use super::stay_transfer::StayTransfer;
 use crate::sealing::KeyringTree;
+use crate::trail_check::TrailStanding;
 use crate::{
     Attestation, Call, CallId, Claim, Hello, Incarnation, LogIndex, MemberReport, Millis,
     Pseudonym, Query, SignedHead, SiteId, State, StaysDigest, Unexplained, encoded_bytes,
@@ -28,7 +29,6 @@ const LOOKUP_WAIT_MS: Millis = 8_000;
 pub(super) struct Preamble {
     pub(super) renewing_at: Option<Millis>,
     pub(super) expected_stays: Option<StaysDigest>,
-    pub(super) has_links_to_show: bool,
 }
 
 /// A site's one conversation with the leader.
@@ -67,6 +67,8 @@ pub(super) struct Session {
     pub(super) told_awaited_keepers: Option<(Vec<SiteId>, u32)>,
     /// As its hello said.
     pub(super) has_unnoted_records: bool,
+    /// As it has last said.
+    pub(super) trail: TrailStanding,
     /// As it has last said, if it has.
     pub(super) unexplained: Option<Unexplained>,
 }
@@ -81,6 +83,7 @@ impl Session {
             link,
             incarnation: hello.incarnation,
             has_unnoted_records: hello.has_unnoted_records,
+            trail: hello.trail,
             shown: hello.head,
             hello: Some(hello),
             asked_at: None,
@@ -175,7 +178,7 @@ impl Calls {
 
     pub(super) fn has_erasure(&self) -> bool {
         let mut calls = self.queue.iter();
-        calls.any(|(_, call, _)| matches!(call, Call::Erase(_) | Call::EraseAgain(..)))
+        calls.any(|(_, call, _)| matches!(call, Call::Erase(_)))
     }
 
     pub(super) fn are_all_queries(&self) -> bool {

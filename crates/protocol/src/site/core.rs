@@ -11,6 +11,7 @@ use super::holdings::Holdings;
 use super::interface::{ClientRequest, Disk, Outcome, Output, Settings, Trouble, Verdict};
 use super::memory::{Memory, Note};
 use super::serving::Serving;
+use super::trail_check::TrailCheck;
 use super::versions::Versions;
 use crate::governance::{Governance, Unsound};
 use crate::{
@@ -65,12 +66,9 @@ pub(super) struct Core {
     pub(super) caught_up: bool,
     /// Whether this process has purged the patients of its first welcome.
     pub(super) has_purged: bool,
-    /// Whether a restored audit trail may still name erasures that the ledger has lost.
-    pub(super) awaits_trail: bool,
-    /// A contribution for an earlier batch may have seen a patient of those erasures.
+    pub(super) trail: TrailCheck,
+    /// A contribution for an earlier batch was made before the audit trail was checked.
     pub(super) first_batch_to_offer: u64,
-    /// The erased patients whom that trail shows to have been held here, and the disk has forgotten.
-    pub(super) held_by_trail: Vec<Pseudonym>,
     /// The stays that the disk has yet to drop although their purge is attested, as after a restore.
     pub(super) returned_stays: BTreeSet<Pseudonym>,
     pub(super) records_missing: bool,
@@ -268,7 +266,7 @@ impl Core {
     }
 
     pub(super) fn note_if_caught_up(&mut self) {
-        self.caught_up |= self.has_purged_all() && !self.awaits_trail;
+        self.caught_up |= self.has_purged_all() && !self.trail.is_due();
     }
 
     pub(super) fn has_purged_all(&self) -> bool {
@@ -291,6 +289,14 @@ impl Core {
                 notes,
                 then: None,
             }));
+    }
+
+    /// The ledger has all that the added logs have, and the site's head covers that.
+    pub(super) fn forget_added_logs(&mut self) {
+        if !std::mem::take(&mut self.memory.added).heads.is_empty() {
+            self.outputs
+                .extend(self.memory.head.map(Output::ForgetAddedLogs));
+        }
     }
 
     pub(super) fn submit(&mut self, now: Millis, request: ClientRequest) -> CallId {
@@ -317,9 +323,8 @@ impl Core {
     }
 
     pub(super) fn expire_requests(&mut self, now: Millis) {
-        let blocker = self
-            .trouble
-            .clone()
+        let blocker = (self.trouble.clone())
+            .or_else(|| self.trail.trouble())
             .filter(|trouble| !matches!(trouble, Trouble::Removed | Trouble::RemovedAndDiverged));
         let awaits_removal = matches!(blocker, Some(Trouble::LacksCopies(_)));
         let is_blocked = |request: &ClientRequest| {

@@ -94,8 +94,6 @@ pub enum ClientRequest {
     NoteRuns(RunNews),
     /// See [`Call::NoteUnsearched`](crate::Call::NoteUnsearched).
     NoteUnsearched,
-    /// Erases patients whose requests the ledger has lost, with the vouchers that the audit trail has for them.
-    EraseAgain(Vec<ErasureOrder>, Vec<crate::Vouched>),
 }
 
 impl ClientRequest {
@@ -146,6 +144,12 @@ pub enum Output {
     Remember(Arc<SignedConfiguration>),
     /// Likewise for [`Memory::losses`].
     RememberLosses(Vec<(Pseudonym, Seal)>),
+    /// Makes every earlier save durable, with this head, and then deletes the [added logs](Memory::added).
+    ForgetAddedLogs(SignedHead),
+    /// Saves [`Memory::checked_trail`].
+    RememberCheckedTrail(u64),
+    /// Hands [`Site::trail_read`] the next page of the audit trail. Each new round begins at its first line.
+    ReadTrail { round: u64, scope: TrailScope },
     /// Hands [`Site::recalled`] the receipts of every earlier [`Output::Save`], unless the link
     /// changes first.
     Recall,
@@ -193,6 +197,18 @@ pub enum Output {
     Extend { watermark: LogIndex, until: Millis },
     /// Ends every lease at once. No later [`Output::Extend`] covers the versions installed so far.
     Withdraw,
+}
+
+/// Which lines of its audit trail a site checks against the ledger. Each includes the one before.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum TrailScope {
+    /// The erasures that the ledger is known to have accepted.
+    #[default]
+    Erasures,
+    /// After a restore, also the withdrawals, and the requests and cancellations of earlier releases.
+    Restored,
+    /// Also this release's requests and cancellations, since the trail was restored without its recovery log.
+    WithoutLog,
 }
 
 /// How far a site has come with stopping.
@@ -277,6 +293,18 @@ pub enum Trouble {
          leave this hospital out with `tamsin recover --without`"
     )]
     Unreadable(String),
+    /// The ledger lacks the deeds of this many lines of the audit trail.
+    #[error(
+        "the ledger has lost erasures, withdrawals or cancellations that {0} lines of this site's audit \
+         trail show, and nothing is served until an officer confirms them; `tamsin recover` lists them"
+    )]
+    TrailAhead(usize),
+    /// The site cannot read its audit trail, for this reason.
+    #[error(
+        "this site does not serve, because it cannot check whether its audit trail shows erasures that \
+         the ledger has lost: {0}"
+    )]
+    TrailUnchecked(String),
     /// A hub sent a version that is not the ledger's, or not made of what hospitals signed.
     #[error("a hub sent a forged version of the model: {0}")]
     Forged(&'static str),

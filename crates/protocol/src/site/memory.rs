@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use tamsin_tables::{Scratch, Set};
 
 use crate::{
-    Bookmark, Holding, Pseudonym, Receipt, ReceiptTag, Seal, SignedConfiguration, SignedHead,
-    SiteId, Start, Subject,
+    AddedLogs, Bookmark, Holding, Pseudonym, Receipt, ReceiptTag, Seal, SignedConfiguration,
+    SignedHead, SiteId, Start, Subject,
 };
 
 /// All that exposes a ledger which has lost entries, and, with the saved requests, all that
@@ -19,6 +19,9 @@ pub struct Memory {
     pub head: Option<SignedHead>,
     /// The newest configuration.
     pub configuration: Option<Arc<SignedConfiguration>>,
+    /// The logs that were found beside its own, until the ledger has all of them. Their notes are
+    /// among the site's own already.
+    pub added: AddedLogs,
     /// Everyone whom it has ever enrolled. Records alone would not tell of patients who are erased,
     /// or who are only in a backup.
     pub roster: Set<Pseudonym>,
@@ -52,6 +55,11 @@ pub struct Memory {
     /// The head of the last acknowledgement or page, as noted off the disk. It shows the ledger's loss
     /// of that even if the disk has gone back too. After a reboot there is none until the next page.
     pub witnessed: Option<SignedHead>,
+    /// If the audit trail has been checked against the ledger since this log was last restored: how many
+    /// lines of earlier releases it had then.
+    pub checked_trail: Option<u64>,
+    /// What the next check must cover.
+    pub trail_scope: super::TrailScope,
     /// Where the site keeps whatever grows with its erasures. [`Self::spill_to`] sets it.
     pub scratch: Scratch,
 }
@@ -82,6 +90,15 @@ impl Memory {
         let erased = receipt.request().map(|request| request.pseudonym);
         self.erased_stays.extend(erased.filter(|id| id.is_stay()));
         self.receipts.extend([receipt.tag()]);
+    }
+
+    /// Whether the note of another log is news. Only a log's own disk can say whether it has lost records.
+    pub fn lacks(&self, note: &Note) -> bool {
+        match note {
+            Note::Receipt(receipt) => !self.receipts.contains(&receipt.tag()),
+            Note::Enrolled(pseudonym) => !self.roster.contains(pseudonym),
+            Note::UnknownLoss(_) | Note::Confirmed(..) => false,
+        }
     }
 
     /// Takes in a note that an earlier run saved.

@@ -5,6 +5,7 @@
 //! or corrects its whole roster, and it sets the disk against that; a restart, a wiped disk and an old
 //! backup are therefore one and the same case.
 
+mod checking;
 mod core;
 mod exchange;
 mod expected;
@@ -20,6 +21,7 @@ mod requests;
 mod samples;
 mod serving;
 mod session;
+mod trail_check;
 mod unenrolling;
 mod versions;
 
@@ -33,15 +35,17 @@ use self::expected_roster::{Agenda, ExpectedRoster};
 use self::holdings::Holdings;
 use self::interface::Verdict;
 pub use self::interface::{
-    ClientRequest, Disk, Leaving, Outcome, Output, Recalled, Settings, Trouble,
+    ClientRequest, Disk, Leaving, Outcome, Output, Recalled, Settings, TrailScope, Trouble,
 };
 pub use self::memory::{Memory, Note};
 use self::recovery::{History, Recovery};
 use self::serving::Serving;
 use self::session::Session;
+pub use self::trail_check::{OpenedTrail, TrailPage};
 use self::versions::Versions;
 use crate::governance::{Governance, Membership};
 use crate::systems::Declarations;
+use crate::trail_check::TrailStanding;
 use crate::{
     Bookmark, CallId, Contribution, Digest, Hello, Holding, LogIndex, Millis, Pseudonym, Purge,
     Quota, RosterStatus, SignedHead, SiteId, ToHub, ToSite, TrainingPlans, Unexplained, Welcome,
@@ -72,8 +76,8 @@ pub struct Site {
     ended_runs: Vec<u64>,
     leaving: Option<Leaving>,
     unexplained: Option<Unexplained>,
-    /// See [`ToHub::LinksToShow`].
-    has_links_to_show: bool,
+    /// What the leader has last been told of the audit trail.
+    told_standing: TrailStanding,
 }
 
 impl Site {
@@ -110,9 +114,8 @@ impl Site {
             has_unnoted_records: None,
             caught_up: false,
             has_purged: false,
-            awaits_trail: false,
+            trail: Default::default(),
             first_batch_to_offer: 0,
-            held_by_trail: Vec::new(),
             returned_stays: Default::default(),
             records_missing: false,
             hubs_voting: 0,
@@ -129,7 +132,7 @@ impl Site {
             ended_runs: Vec::new(),
             leaving: None,
             unexplained: None,
-            has_links_to_show: false,
+            told_standing: TrailStanding::Checked,
         }
     }
 
@@ -153,9 +156,8 @@ impl Site {
         if let Some(digest) = self.expected_roster.stays_digest(core) {
             core.send(ToHub::ExpectsStays(digest));
         }
-        if self.has_links_to_show {
-            core.send(ToHub::LinksToShow(true));
-        }
+        core.trail.forget_call();
+        self.told_standing = core.trail.standing();
         let hello = Hello {
             incarnation: core.settings.incarnation,
             head: core.memory.head,
@@ -165,6 +167,8 @@ impl Site {
             witnessed: core.memory.witnessed,
             may_have_forgotten: core.memory.may_have_forgotten,
             roster: self.expected_roster.summary.clone(),
+            added: Box::new(core.memory.added.clone()),
+            trail: self.told_standing,
         };
         core.send(ToHub::Hello(hello));
         let held = core.versions.held();
@@ -188,37 +192,6 @@ impl Site {
             && self.leaving.is_none()
         {
             self.core.send(ToHub::Unexplained(word));
-        }
-    }
-
-    /// Tells the hubs whether the site has yet to compare the links in its restored audit trail with the ledger.
-    pub fn set_links_to_show(&mut self, stands: bool) {
-        let is_news = std::mem::replace(&mut self.has_links_to_show, stands) != stands;
-        let is_linked = !matches!(self.link, Link::Down) && self.leaving.is_none();
-        if is_news && is_linked {
-            self.core.send(ToHub::LinksToShow(stands));
-        }
-    }
-
-    /// Keeps the site from being [caught up](Self::is_caught_up) until [`Self::stop_awaiting_trail`].
-    /// Call it before the first session, with the erased patients whom the trail shows as `held` here.
-    pub fn await_trail(&mut self, mut held: Vec<Pseudonym>) {
-        let core = &mut self.core;
-        held.retain(|id| !id.is_stay() && !core.memory.roster.contains(id));
-        (core.awaits_trail, core.held_by_trail) = (true, held);
-    }
-
-    /// The audit trail shows that the disk and the ledger have both gone back. The hubs hear of that only
-    /// in a recovery, so that the erasures which the trail brings back do not name the site as unsure.
-    pub fn note_unknown_loss(&mut self) {
-        self.core.set_unknown_loss(true);
-    }
-
-    /// The restored audit trail has been compared with the ledger, or cannot be for now.
-    pub fn stop_awaiting_trail(&mut self) {
-        if std::mem::take(&mut self.core.awaits_trail) {
-            self.core.first_batch_to_offer = self.core.last_batch;
-            self.core.note_if_caught_up();
         }
     }
 
@@ -280,6 +253,9 @@ impl Site {
             (Link::Greeted, ToSite::AwaitingConsent) => Err(Some(Trouble::AwaitingConsent)),
             (Link::Greeted, ToSite::Renumbered(site)) => Err(Some(Trouble::Renumbered(site))),
             (Link::Greeted, _) => Err(None),
+            (_, ToSite::Reply(id, reply)) if self.core.trail.awaits(id) => {
+                self.take_trail_reply(now, reply)
+            }
             (Link::Recovering(recovery), message) => recovery.receive(&mut self.core, message),
             (Link::Open(session), message) => session.receive(&mut self.core, now, message),
         };
@@ -444,6 +420,7 @@ impl Site {
         if self.leaving.is_some() {
             return self.advance_leaving();
         }
+        self.advance_trail_check(now, disk);
         let core = &mut self.core;
         core.has_unnoted_records.get_or_insert_with(|| {
             (disk.holdings().iter()).any(|(pseudonym, _)| !core.memory.roster.contains(pseudonym))
@@ -455,7 +432,7 @@ impl Site {
             Link::Down => return,
             Link::Greeted => None,
             Link::Recovering(recovery) => {
-                recovery.send_removals(core);
+                recovery.advance(core);
                 None
             }
             Link::Open(session) if session.ends_at.is_some_and(|end| now >= end) => {
@@ -487,7 +464,7 @@ impl Site {
         self.core.caught_up
     }
 
-    /// The same, although a restored audit trail may have yet to be compared with the ledger.
+    /// The same, although the audit trail may have yet to be checked against the ledger.
     pub fn has_purged_all(&self) -> bool {
         self.core.has_purged_all()
     }
@@ -503,12 +480,16 @@ impl Site {
     }
 
     /// What an operator should know, if anything.
-    pub fn trouble(&self) -> Option<&Trouble> {
+    pub fn trouble(&self) -> Option<Trouble> {
         let of_session = match &self.link {
             Link::Open(session) => session.lease_trouble.as_ref(),
             _ => None,
         };
-        self.core.trouble.as_ref().or(of_session)
+        let of_ledger = self.core.trouble.as_ref().or(of_session).cloned();
+        match of_ledger {
+            None | Some(Trouble::Halted) => self.core.trail.trouble().or(of_ledger),
+            _ => of_ledger,
+        }
     }
 
     /// The quotas that hold the site back, as last heard.
@@ -660,10 +641,6 @@ impl Core {
             .map(|&(pseudonym, _)| pseudonym)
             .collect();
         known.extend(remembered);
-        if !welcome.vouched && !welcome.unheard && !self.is_removed() {
-            // The ledger has lost the roster, and could not otherwise repeat their lines to the trail.
-            known.extend(self.held_by_trail.iter().filter(|id| !gone.contains(id)));
-        }
         let (erased, strays): (Vec<Pseudonym>, Vec<_>) =
             (known.difference(&listed)).partition(|stray| self.erased_strays.contains(stray));
         let has_given_back = has_head && welcome.vouched && !welcome.halted && !self.is_removed();
@@ -693,7 +670,7 @@ impl Core {
             true => diverged && history.is_consented_to(self),
             false => diverged || welcome.halted || !strays.is_empty(),
         };
-        Ok(if must_restore || !welcome.vouched {
+        Ok(if must_restore || welcome.lacks_added || !welcome.vouched {
             let strays = if self.is_removed() && welcome.vouched {
                 Vec::new()
             } else {
@@ -706,7 +683,9 @@ impl Core {
             Link::Recovering(Box::new(recovery))
         } else {
             (self.recovery, self.has_unnoted_records) = (None, Some(false));
-            self.held_by_trail = Vec::new();
+            if !diverged {
+                self.forget_added_logs();
+            }
             self.holdings.is_of_whole_ledger = ledger == Standing::Whole;
             // Only a removed hospital gets here with strays. It can enrol nobody, so it erases them,
             // and first saves that it will lack their records.

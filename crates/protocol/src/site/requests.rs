@@ -29,9 +29,6 @@ impl Session {
                     }
                     (id, Call::Confirm(core.holdings.confirm(holdings)))
                 }
-                ClientRequest::EraseAgain(orders, vouchers) => {
-                    (id, Call::EraseAgain(orders.clone(), vouchers.clone()))
-                }
                 ClientRequest::Erase(orders) => (id, Call::Erase(orders.clone())),
                 ClientRequest::Link(change) => {
                     let call = Call::Link(change.clone());
@@ -143,7 +140,7 @@ impl Session {
         ) {
             // It may rest on holdings that were refused. The next session sends it again.
             (Some(ClientRequest::Confirm(_)), _) if self.ends_at.is_some() => return,
-            (Some(ClientRequest::Erase(_) | ClientRequest::EraseAgain(..)), Reply::Accepted(_))
+            (Some(ClientRequest::Erase(_)), Reply::Accepted(_))
             | (Some(ClientRequest::Link(_)), Reply::Linked(_))
             | (Some(ClientRequest::Confirm(_) | ClientRequest::Reconfigure(_)), Reply::Done)
             | (Some(ClientRequest::ReconfigureIf(..)), Reply::Done)

@@ -312,6 +312,24 @@ impl Session {
         core.save_receipts(requests);
     }
 
+    /// Purges whatever the disk has of these erased patients and stays, although no hub has asked for that.
+    pub(super) fn purge_unasked(
+        &mut self,
+        core: &mut Core,
+        mut ids: Vec<Pseudonym>,
+        disk: &dyn Disk,
+    ) {
+        ids.retain(|&id| {
+            !core.holdings.is_owed(id) && (id.is_stay() || disk.holding(id).is_some())
+        });
+        if !ids.is_empty() {
+            let patients = Vec::from_iter(ids.iter().copied().filter(|id| !id.is_stay()));
+            core.holdings.forfeit(&patients, disk);
+            core.losses_saved = false;
+            self.batch(core, self.last_erasure(), ids);
+        }
+    }
+
     /// Returns whether the site may ask for a lease.
     pub(super) fn advance(
         &mut self,
@@ -319,8 +337,10 @@ impl Session {
         now: Millis,
         disk: &dyn Disk,
     ) -> Verdict<bool> {
-        self.send_enrolment(core, now);
-        self.send_requests(core, now);
+        if !core.trail.is_due() {
+            self.send_enrolment(core, now);
+            self.send_requests(core, now);
+        }
         self.look_for_losses(core, disk);
         self.end_overdue_reprieves(core, now);
         if core.caught_up {

@@ -343,6 +343,10 @@ impl Pair {
         self.remarks().filter(is_retraction).count() >= RETRACTIONS_IN_DOUBT_MAX
     }
 
+    pub(crate) fn has_retraction_in_doubt(&self) -> bool {
+        (self.remarks()).any(|it| matches!(it, Remark::RetractedInDoubt { .. }))
+    }
+
     /// How many of those are against the list with this hash.
     pub(crate) fn retractions_in_doubt(&self, hash: [u8; 4]) -> u16 {
         let counts = |remark: &Remark| match *remark {

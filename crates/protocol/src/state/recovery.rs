@@ -107,12 +107,6 @@ impl State {
         self.unknown_losses.contains(&site)
     }
 
-    /// Whether it has had one since the last halt. A write-off ends the alarm, but brings back no copies.
-    pub(crate) fn had_unknown_loss_in_recovery(&self, site: SiteId) -> bool {
-        let halted_at = as_of(&self.epochs, LogIndex::MAX).map_or(0, |(log_index, _)| log_index);
-        self.unknown_losses.has_stood_since(&site, halted_at)
-    }
-
     pub(super) fn halt(&mut self, log_index: LogIndex, epoch: u32) {
         assert!(epoch > self.epoch(), "an epoch never recurs in one history");
         self.epochs.push((log_index, epoch));

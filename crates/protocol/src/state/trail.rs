@@ -1,19 +1,16 @@
 //! Finding the erasures that a site's audit trail should show.
 
-use itertools::Itertools;
-
 use super::timeline::as_of;
 use super::{Erasure, State};
 use crate::trail::{DamagedDeposit, TrailItem, TrailPage, TrailPlace};
-use crate::voucher::Acceptance;
-use crate::{LogIndex, Pseudonym, ReceiptKey, SiteId, Voucher};
+use crate::{LogIndex, Pseudonym, SiteId};
 
 /// One page covers this many erasures, all of which may concern the site.
 const SEARCHED_MAX: usize = 5000;
 
 impl State {
-    /// The members that [have yet to show](crate::Event::LinksToShow) their restored audit trails.
-    pub(crate) fn unshown_trails(&self) -> impl Iterator<Item = SiteId> {
+    /// The members that [have yet to check](crate::Event::LinksToShow) their restored audit trails.
+    pub(crate) fn unchecked_trails(&self) -> impl Iterator<Item = SiteId> {
         let sites = self.unshown_trails.iter().copied();
         sites.filter(|&site| self.belongs(site))
     }
@@ -32,47 +29,6 @@ impl State {
             earlier: as_of(deposits, found - 1).map_or(0, |(earlier, _)| earlier),
             age_ms: wall_ms.saturating_sub(self.time_ms(found)?),
             may_have_requests,
-        })
-    }
-
-    /// The voucher for a line of the trail of `site`, if that site took or held each of these erasures.
-    pub(crate) fn voucher(
-        &self,
-        key: ReceiptKey,
-        site: SiteId,
-        line: &[Pseudonym],
-    ) -> Option<Voucher> {
-        let acceptance = |&id: &Pseudonym| {
-            let erased = self.erasures.locate(id)?;
-            let erasure = self.erasures.at(erased);
-            let is_concerned = erasure.asked_at == site
-                || self.holders_of(erased).contains(&site)
-                || self.erasures.has_attested(site, id);
-            is_concerned.then_some(Acceptance {
-                accepted_ms: erasure.accepted_ms,
-                asked_at: erasure.asked_at,
-                requester: erasure.requester,
-            })
-        };
-        let all: Vec<_> = line.iter().map(acceptance).collect::<Option<_>>()?;
-        let runs = all.into_iter().dedup_with_count();
-        let runs = runs.map(|(count, run)| (count as u32, run)).collect();
-        Some(key.vouch(self.governance().membership(), line, runs))
-    }
-
-    fn aliases_at_predecessors(&self, stay: TrailItem) -> impl Iterator<Item = TrailItem> {
-        let of_patient = self.erasures.all_within(stay.pseudonym.patient_and_stays());
-        of_patient.filter_map(move |pseudonym| {
-            let erased_with = self.erasures.origin(pseudonym)?.erased_with;
-            let holder = self.erasures.get(pseudonym)?.asked_at;
-            (erased_with == Some(stay.pseudonym) && holder != stay.asked_at).then_some(TrailItem {
-                pseudonym,
-                asked_at: holder,
-                is_held: false,
-                is_asked: false,
-                erased_with,
-                ..stay
-            })
         })
     }
 
@@ -101,19 +57,12 @@ impl State {
             }
         };
         let concerning = self.erasures.concerning(site, start..searched);
-        let mut items = Vec::from_iter(concerning.map(item));
-        if self.governance().predecessors_of(site).next().is_some() {
-            let is_own_stay = |item: &&TrailItem| item.pseudonym.is_stay() && item.asked_at == site;
-            let stays = items.iter().filter(is_own_stay);
-            items.extend(Vec::from_iter(
-                stays.flat_map(|&stay| self.aliases_at_predecessors(stay)),
-            ));
-        }
         Some(TrailPage {
             mark: member.trail,
-            items,
+            items: concerning.map(item).collect(),
             reached: TrailPlace { epoch, searched },
             has_more: searched < total,
+            as_of_ms: None,
         })
     }
 }

@@ -36,12 +36,6 @@ impl Doubts {
         changes.is_some_and(|changes| changes.len() % 2 == 1)
     }
 
-    /// Whether it has stood at any time since the entry at `log_index`.
-    pub(super) fn has_stood_since(&self, site: &SiteId, log_index: LogIndex) -> bool {
-        let last_change = self.changes.get(site).and_then(Vector::last);
-        self.contains(site) || last_change >= Some(&log_index)
-    }
-
     /// The sites whose doubts stood after the entry at `log_index`, in order.
     pub(super) fn as_of(&self, log_index: LogIndex) -> Vec<SiteId> {
         let stood = |changes: &Vector<LogIndex>| {

@@ -698,7 +698,7 @@ fn a_site_that_cannot_read_its_copies_says_so_and_does_not_vouch() {
     let unreadable = site::Recalled::Unreadable("copies".into());
     site.rules.recalled(unreadable);
     let trouble = site::Trouble::Unreadable("copies".into());
-    assert_eq!(site.rules.trouble(), Some(&trouble));
+    assert_eq!(site.rules.trouble(), Some(trouble));
     assert!(matches!(
         site.rules.take_outputs().pop(),
         Some(site::Output::Hangup)
@@ -765,7 +765,7 @@ fn a_site_that_gets_no_lease_for_want_of_keepers_says_so_and_still_sends_its_req
             site.rules.advance(script.now, &Empty);
             site.step(script);
         }
-        site.rules.trouble().map(ToString::to_string)
+        site.rules.trouble().map(|it| it.to_string())
     };
     let trouble = trouble_after_a_while(&mut site, &mut script);
     assert!(trouble.is_some_and(|trouble| trouble.contains("start site-2,site-3")));

@@ -63,7 +63,7 @@ impl Victim {
                 _ => {}
             }
         }
-        self.site.trouble().cloned()
+        self.site.trouble()
     }
 }
 
@@ -72,6 +72,7 @@ fn welcome(script: &Script, shown: Configuration) -> Welcome {
         head: script.head(99),
         proof: Vec::new(),
         halted: false,
+        lacks_added: false,
         vouched: true,
         unheard: false,
         configuration: Some(signed(shown)),

@@ -342,6 +342,8 @@ impl Script {
             witnessed: head,
             may_have_forgotten: false,
             roster: Default::default(),
+            added: Default::default(),
+            trail: Default::default(),
         });
     }
 
@@ -382,6 +384,8 @@ impl Script {
             witnessed: Some(self.head(99)),
             may_have_forgotten: false,
             roster: Default::default(),
+            added: Default::default(),
+            trail: Default::default(),
         }
     }
 

@@ -2,14 +2,19 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::future::join_all;
-use tamsin_client::shapes::{Network, Presence, Recovery, RosterState, SiteOverview};
+use tamsin_client::shapes::{
+    LostDecision, LostLine, LostLines, Network, Presence, Recovery, RosterState, SiteOverview,
+};
 use tamsin_client::{Client, Method, eventually, retry_change};
 use tamsin_protocol::{Digest, SiteId};
 
 use crate::exit::Exit;
 use crate::target::{PATIENCE, Target};
+
+/// How often the sites are asked whether their trails show something that the ledger has lost.
+const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 /// Rebuild a ledger that was rolled back or lost, from what the sites hold
 ///
@@ -17,6 +22,9 @@ use crate::target::{PATIENCE, Target};
 /// If you know why, for example because every hub was restored from a backup, run this: each site
 /// puts back its patients and every erasure request that it acknowledged. If you do not know why, a
 /// hub may have been tampered with.
+///
+/// If a site's audit trail shows erasures, withdrawals or cancellations of which no other copy is left, this
+/// lists them and exits with 3. An officer then runs it again with `--confirm` and their ids.
 ///
 /// Name the federation's folder to do all sites at once, or have each hospital name its own site.
 #[derive(clap::Args)]
@@ -35,6 +43,12 @@ pub struct Args {
     /// the other hospitals whether they made them
     #[arg(long, value_name = "FINGERPRINT")]
     accept: Option<Digest>,
+    /// Have the ledger do again what these lines of the audit trail show, by the ids that this command lists
+    #[arg(long, value_name = "ID,..", value_delimiter = ',', conflicts_with_all = ["without", "accept", "nothing_restored"])]
+    confirm: Vec<String>,
+    /// Go on without what these lines show. An erasure that the ledger is known to have accepted cannot be dismissed
+    #[arg(long, value_name = "ID,..", value_delimiter = ',', conflicts_with_all = ["without", "accept", "nothing_restored"])]
+    dismiss: Vec<String>,
     /// How long to wait for the ledger to be whole again
     #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
     wait: Duration,
@@ -54,7 +68,15 @@ pub async fn run(args: Args) -> Result<()> {
             .iter()
             .any(|excused| excused == site.name())
     });
-    let consents = sites.iter().map(|site| consent(site, &recovery));
+    let decided = Vec::from_iter(args.confirm.iter().chain(&args.dismiss));
+    if !decided.is_empty() {
+        decide(&sites, &args).await?;
+    }
+    // A decision follows a consent, and an officer's token may give none.
+    let consents = sites.iter().map(async |site| match decided.is_empty() {
+        true => consent(site, &recovery).await,
+        false => Ok(()),
+    });
     let (mut reached, mut unreached) = (Vec::new(), Vec::new());
     for (site, consent) in sites.iter().zip(join_all(consents).await) {
         match consent {
@@ -68,8 +90,12 @@ pub async fn run(args: Args) -> Result<()> {
     }
     // A removed hospital need not take part, but only a recovered ledger can say which those are.
     let (mut waited, mut overviews) = (Ok(()), None);
-    for site in reached {
-        match eventually(site.name(), args.wait, || sites_once_recovered(site)).await {
+    for site in &reached {
+        let recovered = tokio::select! {
+            recovered = eventually(site.name(), args.wait, || sites_once_recovered(site)) => recovered,
+            lost = undecided(&reached, &decided) => return list(&lost),
+        };
+        match recovered {
             Ok(sites) => overviews = sites.or(overviews),
             Err(error) => {
                 waited = Err(error);
@@ -93,6 +119,80 @@ pub async fn run(args: Args) -> Result<()> {
             .unwrap_or("This hospital has done its part.")
     );
     Ok(())
+}
+
+async fn lost_at(site: &Client) -> Result<Vec<LostLine>> {
+    Ok(site.get::<LostLines>("/v1/recovery/lost").await?.lost)
+}
+
+/// Sends each decision to the site whose trail has that line.
+async fn decide(sites: &[Client], args: &Args) -> Result<()> {
+    let (mut unknown, mut decisions) = (
+        Vec::from_iter(args.confirm.iter().chain(&args.dismiss)),
+        Vec::new(),
+    );
+    for site in sites {
+        let lost = lost_at(site).await?;
+        let is_here = |id: &&String| lost.iter().any(|line| line.id == **id);
+        unknown.retain(|id| !is_here(id));
+        let decision = LostDecision {
+            confirm: args.confirm.iter().filter(is_here).cloned().collect(),
+            dismiss: args.dismiss.iter().filter(is_here).cloned().collect(),
+        };
+        decisions.extend((!lost.is_empty()).then_some((site, decision)));
+    }
+    if let Some(id) = unknown.first() {
+        bail!(
+            "no line with the id {id} waits for a decision; `tamsin recover` lists those that do"
+        );
+    }
+    for (site, decision) in decisions {
+        let request = site.request(Method::POST, "/v1/recovery/lost");
+        site.send(request.json(&decision)).await?;
+    }
+    Ok(())
+}
+
+/// Returns once some line of these sites' trails waits for a decision, besides those that are `decided`.
+async fn undecided<'a>(sites: &[&'a Client], decided: &[&String]) -> Vec<(&'a str, LostLine)> {
+    let mut last = Vec::new();
+    loop {
+        let mut found = Vec::new();
+        for site in sites {
+            let lost = lost_at(site).await.unwrap_or_default().into_iter();
+            let open = lost.filter(|line| !decided.contains(&&line.id));
+            found.extend(open.map(|line| (site.name(), line)));
+        }
+        // One decision can settle other lines, and one site can finish its check before another.
+        if !found.is_empty() && found == last {
+            return found;
+        }
+        last = found;
+        tokio::time::sleep(LOOK_EVERY).await;
+    }
+}
+
+fn list(lost: &[(&str, LostLine)]) -> Result<()> {
+    println!("The ledger has lost what these lines of the audit trail show:");
+    for (site, line) in lost {
+        let LostLine {
+            id,
+            at,
+            action,
+            count,
+            ..
+        } = line;
+        let who = line.who.as_ref().map(|who| format!(", by {who}"));
+        let case = line.reference.as_ref().map(|case| format!(", case {case}"));
+        let (who, case) = (who.unwrap_or_default(), case.unwrap_or_default());
+        println!("{id}  {site}  {at}  {action} ({count}){who}{case}");
+    }
+    let ids = Vec::from_iter(lost.iter().map(|(_, line)| &*line.id)).join(",");
+    Err(
+        anyhow!("to have them done again, run this command with `--confirm {ids}`").context(
+            Exit::TryAgain("nothing is served until an officer decides on these".into()),
+        ),
+    )
 }
 
 async fn consent(site: &Client, recovery: &Recovery) -> Result<()> {

@@ -146,6 +146,7 @@ impl Liar {
             head,
             proof,
             halted: false,
+            lacks_added: false,
             vouched: true,
             unheard: false,
             configuration: Some(configuration),

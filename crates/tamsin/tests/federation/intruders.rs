@@ -57,6 +57,8 @@ impl Rogue {
                 witnessed: None,
                 may_have_forgotten: false,
                 roster: Default::default(),
+                added: Default::default(),
+                trail: Default::default(),
             }))
             .await?;
         Ok(rogue)

@@ -234,7 +234,7 @@ async fn an_export_has_the_events_that_were_stamped_while_the_clock_was_ahead() 
     };
     let config = tamsin_node::SiteConfig::open(&cluster.dir().join("site-1"))?;
     let owner = tamsin_office::Owner::of(config.signing_key.verifying_key().as_bytes());
-    let office = tamsin_office::Office::open(&[cluster.data("site-1")], owner, None, false)?;
+    let office = tamsin_office::Office::open(&[cluster.data("site-1")], owner, None)?;
     office.record(event.clone()).await?;
     drop(office);
     cluster.start("site-1")?;

@@ -174,6 +174,8 @@ impl Hubs {
                     witnessed: None,
                     may_have_forgotten: false,
                     roster: Default::default(),
+                    added: Default::default(),
+                    trail: Default::default(),
                 }),
             ),
             3 => {

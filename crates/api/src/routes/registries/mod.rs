@@ -10,7 +10,6 @@ mod standing;
 mod taking;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::sync::atomic::Ordering;
 
 use axum::Json;
 use axum::extract::{Request, State};
@@ -24,7 +23,6 @@ use tamsin_protocol::Pseudonym;
 use utoipa::IntoParams;
 
 use self::sending::Taking;
-pub use self::standing::request_lost_departures;
 use super::{follower, lists};
 use crate::app::App;
 use crate::extract::{Named, Object, Params, Upload, Who, limit_ids};
@@ -150,9 +148,6 @@ fn check_name(name: &str) -> Result<()> {
 async fn take(taking: Taking, upload: Upload, options: ListOptions) -> Result<ListDifference> {
     let (app, name) = (&taking.app, &taking.registry);
     let _turn = app.list_turn.turn.lock().await;
-    if !app.list_turn.is_checked.load(Ordering::SeqCst) {
-        follower::check_registries(app).await?;
-    }
     let last_list = app.office.registry_list(name).unwrap_or_default();
     let mut kept_for_good = vec![name.clone(), taking.reference.clone()];
     kept_for_good.dedup();

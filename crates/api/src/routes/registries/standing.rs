@@ -3,8 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 
 use tamsin_client::shapes::{Departure, IDS_MAX};
-use tamsin_protocol::trail::TrailMark;
-use tamsin_protocol::{ErasureOrder, Pseudonym, Vouched};
+use tamsin_protocol::Pseudonym;
 
 use crate::app::App;
 use crate::problem::Result;
@@ -63,29 +62,6 @@ pub async fn mark_erased(app: &App, departures: &mut [Departure]) -> Result<()> 
         if let Some(was_held) = erased.get(&departure.id) {
             (departure.not_erased, departure.draft) = (false, None);
             departure.never_held = !was_held;
-        }
-    }
-    Ok(())
-}
-
-/// Gives the ledger again the requests that it has lost of those who have left a list, since no later
-/// list will name them. Nobody reviews these, so any linked identifier waits in a draft.
-/// `in_calls` divides patients into calls, and gives each call its vouchers.
-pub async fn request_lost_departures(
-    app: &App,
-    witnessed: TrailMark,
-    in_calls: impl Fn(&[Pseudonym]) -> Vec<(Vec<Pseudonym>, Vec<Vouched>)>,
-) -> Result<()> {
-    for (who, patients) in app.office.unwitnessed_departures(witnessed) {
-        let order = |&patient: &Pseudonym| ErasureOrder {
-            reviewed: Some(Default::default()),
-            requester: app.site.tag_of(&who),
-            ..patient.into()
-        };
-        for (lost, vouchers) in in_calls(&of(app, &patients).await?.unerased) {
-            app.site
-                .erase_with(lost.iter().map(order).collect(), Some(&vouchers), None)
-                .await?;
         }
     }
     Ok(())

@@ -10,6 +10,7 @@ use crate::hub::quota::Purpose;
 use crate::hub::session::Session;
 use crate::sealing::Sampling;
 use crate::state::STEP_ERASURES;
+use crate::trail_check::TrailStanding;
 use crate::{
     Call, Denial, Event, Incarnation, Millis, PatientLink, Pseudonym, Query, Reply, SealedCopies,
     SiteId, State, Wanted,
@@ -180,7 +181,9 @@ impl LeaderState {
             return None;
         }
         if trusted {
-            self.add_leases(&mut entry);
+            if !self.awaits_a_trail(state) {
+                self.add_leases(&mut entry);
+            }
             self.meanwhile = Some(Vec::new());
         }
         if !state.is_halted() {
@@ -188,6 +191,14 @@ impl LeaderState {
         }
         self.built_at = now;
         Some(entry.events)
+    }
+
+    /// Whether a restored site is checking its audit trail right now, and may be about to show a loss.
+    pub(super) fn awaits_a_trail(&self, state: &State) -> bool {
+        state.unchecked_trails().any(|site| {
+            let standing = self.sessions.get(&site).map(|session| session.trail);
+            standing == Some(TrailStanding::Unchecked) && !self.evidence.has_halted_for(site)
+        })
     }
 
     /// The events that what the survey has heard calls for, if any.
@@ -230,7 +241,10 @@ impl LeaderState {
                 // No grant can overtake the welcome, which may be long on its way.
                 let renewal = take_renewal(state, session).filter(|_| !state.is_halted());
                 self.deferred.extend(renewal.map(|it| (session.link, it)));
-                let welcome = session.hello.take().map(DeferredReply::Welcome);
+                let welcome = session
+                    .hello
+                    .take()
+                    .map(|hello| DeferredReply::Welcome(hello.into()));
                 self.deferred.extend(welcome.map(|it| (session.link, it)));
             } else {
                 has_queue |= welcomes.repaid_at(site).is_none();
@@ -316,9 +330,13 @@ impl LeaderState {
                 }
                 if entry.state.is_halted() {
                     self.left_out.hear_call(session.incarnation.site, &call);
+                    entry.is_all_given_back = self.left_out.has_all_back(entry.state);
                 }
                 bytes += call_bytes + answering_bytes(entry, session.incarnation.site, &call);
                 let reply = entry.call(&mut self.quotas, session.incarnation.site, id, call);
+                for site in entry.trails_ahead.drain(..) {
+                    self.evidence.note_trail_ahead(entry.state, site);
+                }
                 self.taken_back.extend(entry.taken_back.drain(..));
                 for subject in entry.roster_copies.drain(..) {
                     self.returning_rosters.take_in(entry.state, subject);
@@ -461,8 +479,8 @@ fn answering_bytes(entry: &EntryBuilder, site: SiteId, call: &Call) -> usize {
             | Query::Deposits(_)
             | Query::Contribution(_),
         ) => SHARE_BYTES / SCANS_MAX,
-        Call::Query(Query::Vouchers(_)) => bytes(call.pseudonyms()),
-        Call::Erase(orders) | Call::EraseAgain(orders, _) => bytes(links(
+        Call::CheckTrail(_) => call.pseudonyms() * (SHARE_BYTES / STATUSES_MAX),
+        Call::Erase(orders) => bytes(links(
             &orders.iter().map(|order| order.pseudonym).collect_vec(),
         )),
         Call::Query(Query::Erasures {

@@ -48,12 +48,6 @@ impl LeaderState {
                 self.preambles.entry(link).or_default().expected_stays = Some(digest);
                 return;
             }
-            (ToHub::LinksToShow(true), None)
-                if preamble.is_none_or(|said| !said.has_links_to_show) =>
-            {
-                self.preambles.entry(link).or_default().has_links_to_show = true;
-                return;
-            }
             (ToHub::Hello(_), Some(_)) | (_, None) => return self.close(outputs, link),
             (_, Some(site)) => site,
         };
@@ -82,7 +76,7 @@ impl LeaderState {
             self.sites.insert(link, site);
             self.keeping.begin_session(state, now, &hello);
             let preamble = self.preambles.remove(&link).unwrap_or_default();
-            self.evidence.note_trail(site, preamble.has_links_to_show);
+            self.evidence.note_trail(site, hello.trail);
             let continuity = &mut self.keeping.continuity;
             continuity.begin_session(now, &hello, preamble.renewing_at.is_some());
             let session = Session::new(link, &preamble, hello);
@@ -136,8 +130,9 @@ impl LeaderState {
                 session.unexplained = Some(word);
                 true
             }
-            ToHub::LinksToShow(stands) => {
-                self.evidence.note_trail(site, stands);
+            ToHub::Trail(standing) => {
+                session.trail = standing;
+                self.evidence.note_trail(site, standing);
                 true
             }
             ToHub::RosterPartReceived => std::mem::take(&mut session.roster.is_part_under_way),

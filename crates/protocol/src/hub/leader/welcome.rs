@@ -67,6 +67,7 @@ impl LeaderState {
             head,
             proof: state.tree().consistency(known, head.head.size),
             halted: state.is_halted(),
+            lacks_added: hello.added.may_exceed(state),
             vouched: state.knows_roster(site),
             unheard: state.erasures().is_unheard(site),
             configuration: is_news.then_some(configuration),

@@ -4,10 +4,14 @@
 //! each loss begins a new epoch, so the same evidence never halts the federation twice. It is
 //! therefore taken from anyone: from a removed hospital, and from a newcomer whose admission was
 //! lost.
+//!
+//! A member's [audit trail](crate::trail_check) can show a loss too. That is only the member's word, so one
+//! that operators have left out of the recovery cannot halt the federation again.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use crate::trail_check::TrailStanding;
 use crate::{Event, Hello, Millis, SignedConfiguration, SiteId, State};
 
 /// What hellos have shown and no entry says yet. It stands even if those who showed it hang up.
@@ -20,8 +24,10 @@ pub(in crate::hub) struct RollbackEvidence {
     /// Sites that have said hello, and whether each remembers all that is on its disks. For one that a
     /// survey missed, that may end the doubt.
     heard: BTreeMap<SiteId, bool>,
-    /// Whether each site has said that it has [links to show](Event::LinksToShow).
+    /// Whether each site has said that it has [yet to check its trail](Event::LinksToShow).
     trails: BTreeMap<SiteId, bool>,
+    /// The sites whose trails have made this leader halt.
+    halted_for: BTreeSet<SiteId>,
     /// No lease was granted after this, if the ledger is halted.
     halted_at: Millis,
 }
@@ -34,6 +40,7 @@ impl RollbackEvidence {
             doubted: BTreeSet::new(),
             heard: BTreeMap::new(),
             trails: BTreeMap::new(),
+            halted_for: BTreeSet::new(),
             halted_at: now,
         }
     }
@@ -43,7 +50,6 @@ impl RollbackEvidence {
     /// would stop every hospital for all that time.
     pub(in crate::hub) fn shows_only_an_unreported_loss(state: &State, hello: &Hello) -> bool {
         let site = hello.incarnation.site;
-        let mut heads = hello.head.iter().chain(&hello.witnessed);
         !hello.recovering
             && state.belongs(site)
             && state.is_spoken_for(site)
@@ -51,33 +57,34 @@ impl RollbackEvidence {
             && hello
                 .head
                 .is_some_and(|signed| !state.contains(&signed.head))
-            && heads.all(|signed| signed.head.epoch == state.epoch())
+            && hello
+                .heads()
+                .all(|signed| signed.head.epoch == state.epoch())
     }
 
     /// Weighs the hello of `site`, or of a stranger.
     pub(in crate::hub) fn weigh(&mut self, state: &State, hello: &Hello, site: Option<SiteId>) {
-        let configuration = hello
-            .configuration
-            .as_ref()
-            .filter(|signed| !state.contains(&signed.configuration.head));
+        let configurations = || {
+            let shown = hello.configurations();
+            shown.filter(|signed| !state.contains(&signed.configuration.head))
+        };
         let head = hello
             .head
             .map(|signed| signed.head)
             .filter(|head| !state.contains(head));
-        let witnessed = hello.witnessed.map(|signed| signed.head);
-        let lost = head
-            .into_iter()
-            .chain(witnessed.filter(|head| !state.contains(head)))
-            .chain(configuration.map(|signed| signed.configuration.head));
+        let heads = hello.heads().map(|signed| signed.head);
+        let lost = (heads.filter(|head| !state.contains(head)))
+            .chain(configurations().map(|signed| signed.configuration.head));
         let unnoticed = lost
             .map(|head| head.epoch)
             .filter(|&epoch| epoch >= state.epoch());
         self.lost_epoch = self.lost_epoch.max(unnoticed.max());
-        if let Some(signed) = configuration
-            && state.has_lost_part_of(&signed.configuration)
-            && !self.configurations.contains(signed)
-        {
-            self.configurations.push_back(Arc::clone(signed));
+        for signed in configurations() {
+            if state.has_lost_part_of(&signed.configuration)
+                && !self.configurations.contains(signed)
+            {
+                self.configurations.push_back(Arc::clone(signed));
+            }
         }
         let counts = |&site: &SiteId| state.belongs(site) || state.erasures().is_unheard(site);
         self.doubted
@@ -86,8 +93,19 @@ impl RollbackEvidence {
         self.heard.extend(site.map(|site| (site, remembers)));
     }
 
-    pub(in crate::hub) fn note_trail(&mut self, site: SiteId, has_links_to_show: bool) {
-        self.trails.insert(site, has_links_to_show);
+    pub(in crate::hub) fn note_trail(&mut self, site: SiteId, standing: TrailStanding) {
+        self.trails.insert(site, standing != TrailStanding::Checked);
+    }
+
+    /// The ledger lacks something that the audit trail of `site` shows.
+    pub(in crate::hub) fn note_trail_ahead(&mut self, state: &State, site: SiteId) {
+        if self.halted_for.insert(site) || state.knows_roster(site) {
+            self.lost_epoch = self.lost_epoch.max(Some(state.epoch()));
+        }
+    }
+
+    pub(in crate::hub) fn has_halted_for(&self, site: SiteId) -> bool {
+        self.halted_for.contains(&site) && self.lost_epoch.is_none()
     }
 
     /// A ledger that has been in use has lost nothing, so it waits for no restored site.
@@ -95,7 +113,7 @@ impl RollbackEvidence {
         let may_have_gone_back = state.is_surveying() || state.is_halted();
         let mut trails = std::mem::take(&mut self.trails);
         trails.retain(
-            |&site, &mut stands| match state.unshown_trails().any(|it| it == site) {
+            |&site, &mut stands| match state.unchecked_trails().any(|it| it == site) {
                 true => !stands,
                 false => stands && may_have_gone_back && state.belongs(site),
             },

@@ -26,10 +26,16 @@ impl LeftOut {
             Call::RestoreRoster { .. }
                 | Call::RestoreSeals(_)
                 | Call::Endorse(_)
+                | Call::CheckTrail(_)
                 | Call::Vouch { .. }
         ) {
             self.have_given_back.insert(site);
         }
+    }
+
+    /// Whether no site that the halt waits for has further copies to give back.
+    pub(in crate::hub) fn has_all_back(&self, state: &State) -> bool {
+        (state.awaited()).all(|site| self.have_given_back.contains(&site))
     }
 
     /// A member applies again, and says that no site has run with its key.

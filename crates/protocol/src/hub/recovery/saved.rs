@@ -63,7 +63,6 @@ fn tells_of_steps(reply: &Reply) -> bool {
         Answer::Backlog(_) | Answer::Network(_) => false,
         // A request begins with these, and must be acted on even if the keepers are down.
         Answer::Preview(..)
-        | Answer::TrailMark(_)
         | Answer::LinksOfDraft(_)
         | Answer::Holders(_)
         | Answer::Withdrawn(_)
@@ -72,8 +71,6 @@ fn tells_of_steps(reply: &Reply) -> bool {
         | Answer::FormerHolders(_)
         | Answer::Unclaimed(_)
         | Answer::LostSpellings(_) => false,
-        // They are for a page of the trail, which has waited already.
-        Answer::Vouchers(_) => false,
         // A lookup follows, and gives what the client is told.
         Answer::Within(_) => false,
         Answer::Version(_)

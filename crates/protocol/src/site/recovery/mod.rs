@@ -23,6 +23,8 @@ enum Step {
     Requests(Restoring),
     /// Waiting for the reply to a call that restores something else.
     Restoring(CallId),
+    /// Waiting until the ledger has all that the audit trail shows.
+    Checking,
     Vouching(CallId),
     /// Waiting for the halt to end.
     Vouched,
@@ -59,7 +61,11 @@ impl Recovery {
         core.trouble = welcome.halted.then_some(Trouble::Halted);
         let roster = core.holdings.roster().clone();
         let halted = welcome.halted;
-        let restoring = Restoring::begin(core, halted || !history.is_consistent());
+        if !welcome.vouched && !welcome.unheard && !core.is_removed() {
+            core.trail.note_recovery(welcome.head.head.epoch);
+        }
+        let gives_copies = halted || welcome.lacks_added || !history.is_consistent();
+        let restoring = Restoring::begin(core, gives_copies);
         let stands = core.memory.has_unknown_loss;
         let has_unknown_loss = (stands || history.may_lack_write_off(core)).then_some(stands);
         Self {
@@ -77,11 +83,21 @@ impl Recovery {
         }
     }
 
-    /// Sends the client requests by which operators remove a hospital that the halt cannot do without.
-    pub(super) fn send_removals(&mut self, core: &mut Core) {
-        if !matches!(self.step, Step::Vouched) {
-            return;
+    /// Whether it has given back everything, and only the check of the audit trail is left.
+    pub(super) fn awaits_trail(&self) -> bool {
+        matches!(self.step, Step::Checking)
+    }
+
+    pub(super) fn advance(&mut self, core: &mut Core) {
+        match self.step {
+            Step::Checking if !must_check_trail(core) => self.call_next(core),
+            Step::Vouched => self.send_removals(core),
+            _ => {}
         }
+    }
+
+    /// Sends the client requests by which operators remove a hospital that the halt cannot do without.
+    fn send_removals(&mut self, core: &mut Core) {
         let unsent = core.requests.range(self.requests_sent + 1..);
         let removals = unsent.filter(|(_, pending)| pending.request.may_remove());
         let calls = removals.filter_map(|(&id, pending)| match pending.request.clone() {
@@ -104,7 +120,10 @@ impl Recovery {
         if core.is_removed() {
             self.endorsement = self.history.endorsement(core);
         }
-        if matches!(self.step, Step::Vouched) {
+        if self.awaits_trail() {
+            self.excused = core.recovery.clone().filter(|it| !it.is_empty());
+        }
+        if matches!(self.step, Step::Checking | Step::Vouched) {
             self.call_next(core);
         }
         true
@@ -144,6 +163,7 @@ impl Recovery {
             }
             (ToSite::Reply(id, Reply::Done), &Step::Vouching(call)) if id == call => {
                 self.history.adopt(core);
+                core.forget_added_logs();
                 self.step = Step::Vouched;
                 // The next welcome says what the site owes now.
                 return if self.halted { Ok(()) } else { Err(None) };
@@ -196,6 +216,9 @@ impl Recovery {
             Call::RestoreSeals(take_some(&mut self.seals))
         } else if let Some(endorsement) = self.endorsement.take() {
             Call::Endorse(endorsement)
+        } else if must_check_trail(core) {
+            self.step = Step::Checking;
+            return;
         } else {
             self.step = Step::Vouching(id);
             Call::Vouch {
@@ -204,6 +227,11 @@ impl Recovery {
         };
         core.send(ToHub::Call(id, call));
     }
+}
+
+/// A check that cannot run keeps this site from serving and the hubs from following links, but holds no halt.
+fn must_check_trail(core: &Core) -> bool {
+    core.trail.is_due() && !core.trail.has_failed() && !core.is_removed()
 }
 
 fn take_some<T>(items: &mut Vec<T>) -> Vec<T> {

@@ -7,6 +7,7 @@ use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
+use tamsin_site::KEPT_LOG_FILES;
 use tamsin_unlearn::{FileContent, Settings};
 use tamsin_worker::{Custody, Reading};
 
@@ -50,9 +51,14 @@ fn place(is_mirror: bool, path: &str) -> Place {
     };
     let is_recovery_log = |name: &str| {
         let stem = name.strip_suffix(".spare").or(name.strip_suffix(".new"));
-        ["heads", "notes", "copies", "configuration", "losses"].contains(&stem.unwrap_or(name))
+        let stem = stem.unwrap_or(name);
+        KEPT_LOG_FILES.contains(&stem) || ["losses", "checked-trail"].contains(&stem)
     };
+    let is_kept_log = |name: &str| name == "recovery-log" || name.starts_with("added-log-");
+    let is_kept = |name: &str| KEPT_LOG_FILES.contains(&name.trim_end_matches(".new"));
     match Vec::from_iter(path.split('/'))[..] {
+        ["office", folder] if is_kept_log(folder) => Place::Folder,
+        ["office", folder, name] if is_kept_log(folder) && is_kept(name) => Place::Bookkeeping,
         ["records" | "office"] => Place::Folder,
         ["lost+found"] => Place::LostAndFound,
         [name] | ["office", name] if is_owner(name) => Place::Mark,

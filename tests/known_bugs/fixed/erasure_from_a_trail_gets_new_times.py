@@ -1,8 +1,4 @@
-"""An erasure is complete. Every node is then restored from an earlier backup, and only the audit trail brings the erasure back. It is fenced, purged and completed again, and shows the times of those later steps.
-
-It breaks promises 61 and 82.
-The cause is that a trail's voucher covers only the time of the request (crates/protocol/src/voucher.rs).
-It would be right for the erasure to keep the times that were reported, and to show the second purge as an addendum.
+"""An erasure is complete. Every node is then restored from an earlier backup, with its audit trail kept. The erasure must keep the times that were reported (promises 61 and 82).
 
 With `control`, the backup is made after the erasure."""
 

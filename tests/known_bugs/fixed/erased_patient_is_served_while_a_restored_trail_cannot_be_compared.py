@@ -1,9 +1,5 @@
-"""An erasure is complete, and the holder's audit trail proves it. Every node is then rebooted and restored by the runbook from an earlier backup, which leaves the holder's disk full.
-The version that saw the patient answers again, at every hospital, for as long as that disk stays full.
-
-It breaks promises 1, 9 and 16.
-The cause is that `follower::run` (crates/api/src/routes/follower.rs) ends a restored site's wait at the first comparison that fails, and a comparison begins with a write to the trail.
-It would be right to keep the patients of the trail's erasures out of the model until it has been compared.
+"""An erasure is complete. Every node is then rebooted and restored from an earlier backup, with its audit trail kept, which leaves the holder's disk full.
+The version that saw the patient must not answer at any hospital (promises 1, 9 and 16).
 
 With `control`, the disk has room."""
 

@@ -1,8 +1,4 @@
-"""After a backup, a hospital loads a patient, and nobody is erased. Every node is then rebooted and restored by the runbook. The confirmed records are gone, and the site does not say `records_missing`.
-
-It breaks promise 33.
-The cause is that only an erasure which the ledger lacks proves to a site that the ledger has gone back. The trail has no line for a load of rows.
-It would be right to say `records_missing`.
+"""After a backup, a hospital loads a patient, and nobody is erased. Every node is then rebooted and restored, with its audit trail kept. The site must say `records_missing` (promise 33).
 
 With `control`, another of the hospital's patients is erased after the backup."""
 

@@ -1,9 +1,7 @@
-"""Anna has linked charts at two hospitals, and a third has her erased. Every node is restored, with its trail. Her request comes back as two, both in the third hospital's name.
-With `early`, the second hospital links the charts after the backup, asks, and hangs after the restore. Her erasure is then complete while that hospital has her records.
+"""Anna has linked charts at two hospitals, and a third has her erased. Every node is restored, with its audit trail kept. Her request must come back as one (promises 45, 50 and 65).
+With `early`, the second hospital links the charts after the backup, asks, and hangs after the restore. Her erasure must then not be complete (promises 5 and 37).
 
-It breaks promises 45, 50 and 65, and with `early` 5 and 37.
-The cause is that a voucher does not say which request took an id along (crates/protocol/src/voucher.rs), so each holder asks for its own id by name.
-It would be right for one request to come back, with both ids. With `control`, both ids are asked for, and are not linked."""
+With `control`, both ids are asked for, and are not linked."""
 
 import signal
 import sys

@@ -1,11 +1,5 @@
-"""An officer erases a patient under case-1. The site then goes back to a backup while the ledger is lost, so that request's line is gone.
-During the halt, the officer asks for the same patient under case-2, gets 503, and sends that again after the recovery.
-The export then names case-2 as the erasure's request, at a time when it had not been made. The first request is in no line of the trail.
-
-It breaks promise 65, and promise 150, since the first request does not return as `request_recovered`.
-The cause is that `line_of_own` (crates/office/src/chronicle.rs) takes the later line for that of the ledger's request, and that
-`may_lack_request` there heeds only a `gap`, although this trail has an `unwitnessed`.
-It would be right to show the first request without a case, and case-2 only as a repeat.
+"""An officer erases a patient under case-1. The site then goes back to a backup while the ledger is lost, so that request's line is gone. During the halt, the officer asks for the same patient under case-2, gets 503, and sends that again after the recovery.
+The export must show case-2 only as a repeat, with its own time (promises 65 and 150).
 
 With `control`, case-2 is first sent after the recovery."""
 

@@ -1,10 +1,5 @@
-"""An index links Bob's two charts. A wrong list then names both with the erased Anna, and an officer cancels its draft, which leaves the true
-link standing. Every node is restored, by the runbook, from before the wrong list. The index's true list is now refused as `withdrawn`,
-and so is its next one, which adds his third chart. His erasure takes neither of those charts, and the third is in no draft.
-
-It breaks promise 37, and the rule of identifiers.md that a cancellation withdraws only its own list.
-The cause is that the trail keeps a cancellation as bare pairs (`cancel_links` in crates/api/src/routes/drafts.rs), for which `recall_withdrawals`
-doubts every list and closes the pair (crates/protocol/src/hub/recalled_links.rs). It would be right to doubt only the cancelled list.
+"""An index links Bob's two charts. A wrong list then names both with the erased Anna, and an officer cancels its draft. Every node is restored from before the wrong list, with its audit trail kept.
+The true list must still stand, so that his erasure takes all his charts (promise 37).
 
 With `control`, the backup comes after the cancellation."""
 

@@ -1,7 +1,5 @@
-"""A hospital is removed. Every node is then rebooted and restored from an earlier backup, with its audit trail kept. The hospital is a member again.
-Promise 54: a removal stands, also after a lost ledger.
-Cause: only the ledger and the recovery logs have the signed membership.
-Right: the removal comes back, but only after that hospital's trail has given back its erasures and withdrawals.
+"""A hospital is removed. Every node is then rebooted and restored from an earlier backup, with its audit trail kept. The removal must stand (promise 54).
+
 With `control`, the backup is from after the removal."""
 
 import sys

@@ -1,9 +1,4 @@
-"""A removed hospital purges a patient, and its audit trail proves it. Every node is then rebooted and restored by the runbook from an earlier backup.
-That hospital has her records again and places her, and says nothing of it. Only the asker's `requests_lost` shows the loss.
-
-It breaks promise 9.
-The cause is that `lost_requests::note` (crates/api/src/routes/lost_requests.rs) ends a removed hospital's wait without reading its lines `patients_erased`.
-It would be right to purge the patients of those lines.
+"""A removed hospital purges a patient. Every node is then rebooted and restored from an earlier backup, with its audit trail kept. That hospital must purge her again (promise 9).
 
 With `control`, the hospital is not removed."""
 

@@ -1,10 +1,5 @@
-"""An officer erases a patient under case-1. The site then goes back to a backup while the ledger is lost, so that request's line is gone.
-During the halt, the officer asks for the same patient under case-2, and gets 503.
-After the recovery, the first request does not return to the trail as `request_recovered`.
-
-It breaks promise 150.
-The cause is that `line_of_own` (crates/office/src/chronicle.rs) takes any line of the same person for that of the ledger's request.
-It would be right to add the line.
+"""An officer erases a patient under case-1. The site then goes back to a backup while the ledger is lost, so that request's line is gone. During the halt, the officer asks for the same patient under case-2, and gets 503.
+After the recovery, the first request must return to the trail as `request_recovered` (promise 150).
 
 With `control`, nothing is sent during the halt."""
 

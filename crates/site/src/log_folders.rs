@@ -1,0 +1,105 @@
+//! The recovery logs that lie with the audit trail, in `office/` under the data folder and the mirror.
+//!
+//! Whatever keeps, mirrors or backs up the trail thereby does the same for the log, so no trail knows
+//! more than the logs beside it. Each `office/` has a *twin* of the site's own log. A twin that differs
+//! from that log at a start, and the log of each restored trail, becomes an *added* log. No log is
+//! ever replaced, and an added one is deleted only once the site's own log and the ledger have all of it.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+
+use tamsin_node::TrailMarker;
+
+use crate::log_format::{CONFIGURATION, COPIES, FOLDER, HEADS, NOTES};
+use crate::paired_file::are_alike;
+
+const OFFICE: &str = "office";
+const TRAIL: &str = "audit-trail.sqlite";
+/// A subfolder whose name begins so has an `office/` from a backup.
+const RESTORED: &str = "restored-";
+const ADDED: &str = "added-log-";
+/// What a twin has. The log's other files have checksums of records, which no lasting backup may keep.
+pub const KEPT_LOG_FILES: [&str; 4] = [HEADS, CONFIGURATION, NOTES, COPIES];
+
+#[derive(Default)]
+pub(crate) struct LogFolders {
+    /// Each file in these is missing, or the same as in the site's own log.
+    pub(crate) twins: Vec<PathBuf>,
+    pub(crate) added: Vec<PathBuf>,
+    /// Whether a trail from a backup is waiting to be merged.
+    pub(crate) has_restored_trail: bool,
+    /// Whether the data folder's trail has no twin beside it.
+    pub(crate) has_bare_trail: bool,
+    /// Whether a plain file is in the place of each `office/`, so that no trail can lie there.
+    pub(crate) has_no_trail: bool,
+}
+
+impl LogFolders {
+    /// Sorts the logs on these `disks`, given the folder of the site's `own`. Another site's are left alone.
+    pub(crate) fn sort(own: &Path, disks: &[PathBuf], marker: &TrailMarker) -> io::Result<Self> {
+        let mut folders = Self::default();
+        let office = disks[0].join(OFFICE);
+        folders.has_bare_trail = office.join(TRAIL).exists() && !office.join(FOLDER).exists();
+        folders.has_no_trail = disks.iter().all(|disk| disk.join(OFFICE).is_file());
+        for office in disks.iter().map(|disk| disk.join(OFFICE)) {
+            // The trail says what is wrong with such a folder, and one bad disk of two stops nothing.
+            if marker.claim(&office).unwrap_or(false) {
+                folders.gather(&office, &office, marker)?;
+                if let Err(error) = folders.prepare_twin(own, &office) {
+                    let folder = office.display();
+                    tracing::error!(%error, %folder, "cannot keep the recovery log beside the audit trail");
+                }
+            }
+        }
+        Ok(folders)
+    }
+
+    /// Takes the logs out of the restored trails in `folder`, which are deleted once they are merged.
+    fn gather(&mut self, office: &Path, folder: &Path, marker: &TrailMarker) -> io::Result<()> {
+        let entries = fs::read_dir(folder)?.collect::<io::Result<Vec<_>>>()?;
+        for entry in entries {
+            let (path, name) = (entry.path(), entry.file_name().display().to_string());
+            let is_log = name.starts_with(ADDED) || name == FOLDER;
+            if name.starts_with(RESTORED) && path.is_dir() && !marker.is_foreign(&path)? {
+                self.has_restored_trail = true;
+                self.gather(office, &path, marker)?;
+            } else if is_log && folder != office {
+                self.added.push(set_aside(&path, office)?);
+            } else if name.starts_with(ADDED) {
+                self.added.push(path);
+            }
+        }
+        Ok(())
+    }
+
+    fn prepare_twin(&mut self, own: &Path, office: &Path) -> io::Result<()> {
+        let twin = office.join(FOLDER);
+        let is_alike = |name: &&str| match File::open(twin.join(name)) {
+            Err(error) => error.kind() == ErrorKind::NotFound,
+            Ok(copy) => File::open(own.join(name)).is_ok_and(|own| are_alike(&own, &copy)),
+        };
+        if !KEPT_LOG_FILES.iter().all(is_alike) {
+            match set_aside(&twin, office) {
+                Ok(moved) => self.added.push(moved),
+                Err(error) => {
+                    self.added.push(twin);
+                    return Err(error);
+                }
+            }
+        }
+        fs::create_dir_all(&twin)?;
+        File::open(office)?.sync_all()?;
+        self.twins.push(twin);
+        Ok(())
+    }
+}
+
+/// Durably moves a log to a new name in `office`.
+fn set_aside(log: &Path, office: &Path) -> io::Result<PathBuf> {
+    let number = getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?;
+    let moved = office.join(format!("{ADDED}{number:016x}"));
+    fs::rename(log, &moved)?;
+    _ = File::open(office).and_then(|office| office.sync_all());
+    Ok(moved)
+}
