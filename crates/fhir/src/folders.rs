@@ -69,7 +69,7 @@ pub fn ensure_one_export(files: &[PathBuf]) -> Result<(), ExportError> {
     let mut asked = BTreeMap::new();
     let requests = Download::described_in(files)?.requests();
     for request in requests.iter().filter(|it| it.asks_for(Kind::Observation)) {
-        let other: &Request = *asked
+        let other: &Request = asked
             .entry(request.selection(Kind::Observation))
             .or_insert(request);
         if other.taken != request.taken && !(other.is_bare() && request.is_bare()) {

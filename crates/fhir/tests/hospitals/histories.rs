@@ -139,7 +139,12 @@ impl Site {
 
     fn state(&self) -> State {
         let rows = self.0.stays.get(&STAY).map_or(&[][..], Vec::as_slice);
-        let column = |name| MEASUREMENTS.iter().position(|it| *it == name).unwrap();
+        let column = |name| {
+            MEASUREMENTS
+                .iter()
+                .position(|it| *it == name)
+                .expect("a known column")
+        };
         let value = |row: &Row, name| row.values[column(name)];
         let mut state = State::default();
         for row in rows {
