@@ -32,7 +32,9 @@ pub fn bar(unit: &'static str, total: Option<u64>) -> ProgressBar {
                 let Some(bar) = watched.upgrade().filter(|bar| !bar.is_finished()) else {
                     break;
                 };
-                let of_total = total.map_or(String::new(), |total| format!(" of {total}"));
+                let of_total = bar
+                    .length()
+                    .map_or(String::new(), |total| format!(" of {total}"));
                 eprintln!("{}{of_total} {unit} {}", bar.position(), bar.message());
             }
         });

@@ -159,7 +159,8 @@ impl<'a> Export<'a> {
             if (served - own).abs() > ROUNDING + LOG_ODDS_TOLERANCE * own * (1.0 - own) {
                 return Err(format!(
                     "its export gives a risk of {served:.6} where the learner's own `predict` \
-                     gives {own:.6}"
+                     gives {own:.6}. If it stops early, export the model that `predict` uses, and not a \
+                     booster that has the later rounds too"
                 ));
             }
         }

@@ -26,10 +26,10 @@ _OWN_FILES = [
 # every federation that upgrades. After a change that alters no sound checkpoint, the new hash goes here, and stands
 # for the first that was released.
 _TRAINS_ALIKE = {
-    "92bdfeed3e8a3b8db65ae80652a31f7bb856d85afe3946949a6af594155c1519": (
+    "94ca49d8921da16082c4d089179557b2fad5e18469d9c28be5710d2318089a9c": (
         "8dcde9350d21798cccaca50cd8f7cf781914fbdb63a04fd3e0e8f13d6595a11a"
     ),
-    "e83eb39767abe7a99f7357e8af87060ebb01c1e46b95da17a070410efcc33802": (
+    "9c4b0d2a03c5f4526881e057184ae90e2924e38456f9e746c926324f72a33afe": (
         "703700d3fccb2655315129797462e0616f18f9c14056ccf12cc63eee44ae1e02"
     ),
 }

@@ -14,13 +14,14 @@ from skl2onnx.common.exceptions import MissingConverter, MissingShapeCalculator
 from sklearn.linear_model import LogisticRegression
 from sklearn.preprocessing import MaxAbsScaler, RobustScaler, StandardScaler
 
-from tamsin import onnx_ml, rounding
+from tamsin import onnx_ml, rounding, trees
 from tamsin.export import blaming_records, report_inexact
 from tamsin.learner import Learner, Slice
 
 # With fewer hours of either class, most classifiers or their cross-validation raise an error. That would keep the
 # shard's erasures open for good.
 CLASS_HOURS_MIN = 10
+_BOOSTERS = ("LGBMClassifier", "XGBClassifier")
 # skl2onnx would multiply by the reciprocal. That rounds otherwise, and moves values across a tree's thresholds.
 _TRUE_DIVISION = {scaler: {"div": "div"} for scaler in (MaxAbsScaler, StandardScaler)}
 
@@ -94,6 +95,8 @@ def export(classifier: Any) -> bytes:
         raise ValueError(
             "the classifier has no `predict_proba`, so it gives no risks; wrap it in `CalibratedClassifierCV`"
         )
+    if any(kind.__name__ in _BOOSTERS for kind in type(classifier).__mro__):
+        return trees.export(classifier)
     width = int(classifier.n_features_in_)
     try:
         converted = skl2onnx.convert_sklearn(
@@ -105,7 +108,12 @@ def export(classifier: Any) -> bytes:
         )
     except (MissingConverter, MissingShapeCalculator) as error:
         kind = str(error).split("'")[2].rpartition(".")[2]
-        raise ValueError(f"skl2onnx cannot convert a {kind}, so take that step out") from None
+        remedy = "take that step out"
+        if kind in _BOOSTERS:
+            remedy = (
+                "return it from `build` alone, without a pipeline, or export it with `tamsin.trees.export`"
+            )
+        raise ValueError(f"skl2onnx cannot convert a {kind}, so {remedy}") from None
     has_trees = any(node.op_type.startswith("TreeEnsemble") for node in converted.graph.node)
     if has_trees and any(isinstance(step, RobustScaler) for step in classifier.get_params().values()):
         raise ValueError(

@@ -23,7 +23,12 @@ class _Split(NamedTuple):
 
 
 def export(booster: Any, log_odds: float = 0.0) -> bytes:
-    """The ONNX model of a binary `lightgbm.Booster` or `xgboost.Booster`, with `log_odds` added to its own."""
+    """The ONNX model of a binary booster of LightGBM or XGBoost, with `log_odds` added to its own.
+
+    It may also be a fitted `LGBMClassifier` or `XGBClassifier`. After early stopping, pass that and not its booster:
+    the classifier predicts with the trees up to the best round, and XGBoost's booster with all of them.
+    """
+    booster = _booster_of(booster)
     is_lightgbm = type(booster).__module__.startswith("lightgbm")
     width = booster.num_feature() if is_lightgbm else booster.num_features()
     forest = _Forest(_lightgbm_trees(booster) if is_lightgbm else _xgboost_trees(booster))
@@ -39,6 +44,16 @@ def export(booster: Any, log_odds: float = 0.0) -> bytes:
     if np.ptp(intercepts) > 1e-3 or not np.allclose(risks, 1 / (1 + np.exp(-margins)), atol=1e-5):
         raise ValueError("only a sum of plain trees with the binary logistic objective can be exported")
     return forest.onnx(width, float(intercepts[0]) + log_odds)
+
+
+def _booster_of(model: Any) -> Any:
+    if hasattr(model, "booster_"):
+        return model.booster_
+    if not hasattr(model, "get_booster"):
+        return model
+    booster = model.get_booster()
+    best = booster.attr("best_iteration")
+    return booster if best is None else booster[: int(best) + 1]
 
 
 def _lightgbm_trees(booster: Any) -> Iterator[_Split | float]:
