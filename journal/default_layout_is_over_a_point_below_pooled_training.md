@@ -1,6 +1,8 @@
 # The default layout is over a point below pooled training
 
-**This is still open.** The served model equals a full retrain in its own layout to the bit. It can be far below one model of all records pooled.
+**Fixed since,** by [a weight that members earn](a-weight-that-members-earn.md). The rest of this page is as it was written.
+
+The served model equals a full retrain in its own layout to the bit. It can be far below one model of all records pooled.
 
 **Found by.** Our own [measurement of layouts](../docs/slow-models.md#the-gap-to-pooled-training).
 

@@ -1,5 +1,7 @@
 # Retraining at one hospital of a few cost the others over a point
 
+**The rule on this page has been replaced,** and what it left open is fixed: see [what members are worth](what-members-are-worth.md).
+
 **Found by.** Our own reading of [the default refusal](storm_loses_accuracy_silently.md#the-default-is-to-refuse).
 
 **How it showed.** While one other hospital retrained, a site answered without its members. A site that had no records of its own could answer from the base alone.

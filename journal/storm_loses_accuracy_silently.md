@@ -1,5 +1,7 @@
 # A storm cost eleven points, in silence
 
+**The rule on this page has been replaced,** and what it left open is fixed: see [what members are worth](what-members-are-worth.md).
+
 A site now [refuses by default](#the-default-is-to-refuse). The first part of this page tells how we first left that to the operator.
 
 **How it showed.** On synthetic records where members matter, a storm took AUROC from 93.7 to 82.1 until the members were retrained. No reply had a warning, and no setting could refuse.

@@ -1,4 +1,4 @@
-"""A scene in which one hospital has the default settings, and so refuses predictions while too many members are being trained."""
+"""A scene in which one hospital has the default settings, and so refuses predictions while the members that it lacks may be worth over a point."""
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -14,7 +14,7 @@ class RefusingScenes(Scenes):
 
     def retrain_most_members(self) -> None:
         self.erase(self.rng, "bob", self.take(self.rng, 30), sites=[site for site in self.members if site not in LIMITED and site in self.running])
-        self.linger(1)
+        self.status(SITES[0]), self.linger(1), self.status(SITES[0])
 
     @contextmanager
     def with_default_refusal(self, site: str = SITES[0]) -> Iterator[None]:

@@ -108,6 +108,12 @@ impl Scrape {
         self.add(name, help, gauge);
     }
 
+    pub fn real_gauge(&mut self, name: &str, help: &str, value: f64) {
+        let gauge = Gauge::<f64, AtomicU64>::default();
+        gauge.set(value);
+        self.add(name, help, gauge);
+    }
+
     pub fn counter(&mut self, name: &str, help: &str, value: u64) {
         self.add(name, help, ConstCounter::new(value));
     }

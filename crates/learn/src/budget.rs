@@ -109,14 +109,17 @@ mod tests {
     use tamsin_protocol::ModelSpec;
 
     use super::*;
-    use crate::{default_layout, default_spec, learner};
+    use crate::{default_spec, learner};
 
     #[test]
     fn a_plan_that_fits_one_hospital_is_refused_for_more_than_hubs_can_relay() {
         let spec = default_spec("mlp", 1).unwrap();
         let settings = "width = 4096\nepochs = 1\nbatch_rows = 32\nlearning_rate = 0.01".into();
         let wide = learner(&ModelSpec { settings, ..spec }).unwrap();
-        let layout = default_layout("mlp");
+        let layout = Layout {
+            shards: 20,
+            slices: 50,
+        };
         let verdict = |hospitals| propose(&*wide, layout, usual(&*wide, layout), hospitals);
         verdict(2).unwrap();
         let refusal = verdict(16).unwrap_err().to_string();

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use tamsin_protocol::{Budget, Digest, Part, Parts};
+use tamsin_protocol::{Budget, Digest, Part, Parts, Score};
 use tamsin_records::Row;
 
 use crate::blend::Blending;
@@ -88,6 +88,18 @@ pub trait Learner: Send + Sync {
         Blending::SHARED
     }
 
+    /// Whether the model spec lets a hospital's only shard [hold patients out](crate::worth::is_held_out).
+    /// Those of earlier releases do not, so that they train to the same bits as ever.
+    fn may_hold_out(&self) -> bool {
+        false
+    }
+
+    /// Whether such a shard's member is [scored in its checkpoint](crate::worth::Scorecard) too. That takes
+    /// a learner whose risks have the same bits on every processor.
+    fn scores_its_member(&self) -> bool {
+        false
+    }
+
     /// The learner of the base that its members are served over, if the model spec has one. A
     /// contribution is then a [`Bundle`](crate::blend::Bundle) of what the two tallies give.
     fn base(&self) -> Option<Arc<dyn Learner>> {
@@ -153,6 +165,11 @@ pub trait Tally: Send {
 
     /// The site's members. `noise` is a secret function of the checkpoints in the tally.
     fn parts(&self, noise: Seed) -> Parts;
+
+    /// The score that its one member has in its checkpoint, if it has.
+    fn score(&self) -> Option<Score> {
+        None
+    }
 
     /// How many records the size of that noise goes by. `None` if it adds no noise.
     fn records(&self) -> Option<u64> {

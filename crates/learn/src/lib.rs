@@ -21,12 +21,15 @@ pub mod ridge;
 mod run;
 mod stop;
 mod vectors;
+pub mod worth;
 
 pub use error::Error;
 pub use learner::{
     Combined, Combiner, Driver, Examiner, Flaw, Learner, Members, Model, Reversible, Seed, Tally,
     Vote,
 };
-pub use registry::{DEFAULT_LEARNER, default_layout, default_spec, learner, suited_to, with_base};
+pub use registry::{
+    DEFAULT_LEARNER, default_layout, default_spec, learner, suited_to, suited_to_shards, with_base,
+};
 pub use run::{Run, Summation};
 pub use stop::Stop;

@@ -10,7 +10,7 @@ use crate::{Error, Learner, blend, mlp, ridge};
 /// The learner that a federation gets unless it asks for another.
 pub const DEFAULT_LEARNER: &str = ModelSpec::BASE_LEARNER;
 
-/// For a learner that we know nothing about.
+/// For a learner that we know nothing about, and for `mlp` in small shards.
 const FALLBACK_LAYOUT: Layout = Layout {
     shards: 20,
     slices: 50,
@@ -33,9 +33,10 @@ const ENTRIES: &[Entry] = &[
     Entry {
         name: "mlp",
         settings: mlp::DEFAULT_SETTINGS,
+        // Smaller shards miss patterns; see journal/a-weight-that-members-earn.md.
         layout: Layout {
-            shards: 20,
-            slices: 50,
+            shards: 1,
+            slices: 1,
         },
         build: |spec| Ok(Arc::new(mlp::Mlp::new(spec)?)),
     },
@@ -96,4 +97,21 @@ pub fn suited_to(hospitals: usize, spec: ModelSpec) -> ModelSpec {
 /// The layout that suits the named learner.
 pub fn default_layout(learner: &str) -> Layout {
     entry(learner).map_or(FALLBACK_LAYOUT, |entry| entry.layout)
+}
+
+/// Fits a [`default_spec`] to so many shards a hospital, and says how many slices suit those. `mlp` finds
+/// little more in small shards for being wide, so in several shards it is narrow and quick to replay.
+pub fn suited_to_shards(shards: u32, spec: ModelSpec) -> (ModelSpec, u32) {
+    if spec.learner != "mlp" || shards == 1 {
+        let slices = default_layout(&spec.learner).slices;
+        return (spec, slices);
+    }
+    let narrow = [
+        ("\nwidth = 64\n", "\nwidth = 16\n"),
+        ("\nshrinkage = 0.015\n", "\nshrinkage = 0\n"),
+        ("\ndraws_min = 1200000\n", "\ndraws_min = 0\n"),
+    ];
+    let change = |settings: String, (from, to)| settings.replace(from, to);
+    let settings = narrow.into_iter().fold(spec.settings, change);
+    (ModelSpec { settings, ..spec }, FALLBACK_LAYOUT.slices)
 }

@@ -94,10 +94,9 @@ pub struct Site {
     pub hubs: Vec<String>,
     #[serde(with = "humantime_serde")]
     pub lease: Duration,
-    // Without it a site refuses while over a tenth of the members are being retrained: on synthetic
-    // records where members matter, AUROC fell from 93.7 to 82.1 meanwhile. A slow model is then
-    // refused for most of an ordinary day. Set it to 0 if `tamsin model score` shows that the
-    // members add under a point. See journal/storm_loses_accuracy_silently.md.
+    // Without it a site refuses while the members that it lacks may be worth over a point of AUROC. A
+    // strong, slow model is then refused for most of an ordinary day. Set it to 0 to answer all the same.
+    // See journal/what-members-are-worth.md.
     pub min_serving_share: Option<f64>,
     #[serde(default = "default_padded_id_width")]
     pub padded_id_width: u8,

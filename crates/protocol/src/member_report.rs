@@ -1,8 +1,8 @@
-//! What a hospital states, with each offer, about the members that its contribution lacks.
+//! What a hospital states with each offer: which members it lacks, and what its members are worth.
 
 use serde::{Deserialize, Serialize};
 
-/// How many members a hospital should have, and why any are lacking.
+/// How many members a hospital should have, how many it lacks, and how well they score.
 ///
 /// It depends on the hospital's history, so it is no part of any name or of the ledger. It decides only
 /// whether a site refuses predictions, and never what a risk is.
@@ -13,12 +13,12 @@ pub struct MemberReport {
     pub members_due: u32,
     /// How many slices a whole member has.
     pub slices: u32,
-    /// The slices of those members that are out of service because a patient or a stay was taken out.
-    pub slices_retraining: u32,
-    /// Those that are out for any other reason, such as a first training or a lost checkpoint.
-    pub slices_untrained: u32,
-    /// The shards whose members are the first since such a retraining.
-    pub retrained: Vec<u32>,
+    /// The slices of those members that are out of service, for whatever reason.
+    pub slices_lacking: u32,
+    /// How many records it has, [roughly].
+    pub records: u64,
+    /// Its last score. Nothing if it has none for about as many records as it has now.
+    pub score: Option<Score>,
 }
 
 impl MemberReport {
@@ -31,7 +31,40 @@ impl MemberReport {
     pub(crate) fn is_possible(&self) -> bool {
         self.slices > 0
             && self.members_due.checked_mul(self.slices).is_some()
-            && self.slices_retraining.saturating_add(self.slices_untrained) <= self.slices_due()
-            && self.retrained.len() <= self.members_due as usize
+            && self.slices_lacking <= self.slices_due()
     }
+}
+
+/// What one hospital's members add to its own base, on patients whom neither has seen.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Score {
+    /// How many records the hospital had, [roughly].
+    pub records: u64,
+    /// How many of those patients were septic, [roughly].
+    pub septic_patients: u64,
+    /// The gain at each of [`Self::SHARES`], in tenths of a point of AUROC.
+    pub gains: [i16; Score::SHARES.len()],
+    /// The standard error of each gain, in the same unit.
+    pub errors: [u16; Score::SHARES.len()],
+}
+
+impl Score {
+    /// The members' shares of the log-odds at which they are scored.
+    pub const SHARES: [f64; 8] = [0.02, 0.05, 0.1, 0.15, 0.25, 0.5, 0.75, 1.0];
+
+    /// Its bytes in a checkpoint or a contribution.
+    pub fn to_bytes(self) -> Vec<u8> {
+        crate::encoding::encode(&self)
+    }
+
+    /// The score with which these bytes begin, and the rest of them.
+    pub fn take_from(bytes: &[u8]) -> Option<(Self, &[u8])> {
+        postcard::take_from_bytes(bytes).ok()
+    }
+}
+
+/// The three leading bits of a count, so that the difference of two seldom tells of one patient.
+pub fn roughly(count: u64) -> u64 {
+    let dropped_bits = count.checked_ilog2().unwrap_or(0).saturating_sub(2);
+    count >> dropped_bits << dropped_bits
 }

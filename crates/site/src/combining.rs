@@ -7,10 +7,11 @@ use tamsin_learn::blend::Bundle;
 use tamsin_learn::ensemble::MemberStatus;
 use tamsin_learn::{Combiner, Learner, Model, budget};
 use tamsin_protocol::sealing::Members;
-use tamsin_protocol::{Budget, Digest, Parts, Presence, SiteId, Version};
+use tamsin_protocol::{Budget, Digest, Parts, SiteId, Version};
 
 use crate::error::Error;
-use crate::extent::{Extent, Makeup, MemberShares, Seating, Trained};
+use crate::extent::{Extent, Makeup, Seating};
+use crate::shortfall::Shortfall;
 
 /// A hospital, this one or another, of which some members are not served. The rest are.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -103,7 +104,7 @@ pub(crate) fn without_members(version: &Version, members: &Members) -> (Version,
         presence.shards_serving = 0;
     }
     for report in members.reports.values_mut() {
-        report.slices_untrained = report.slices_due() - report.slices_retraining;
+        report.slices_lacking = report.slices_due();
     }
     for (_, shared) in &mut members.others {
         *shared = Bundle::shared_base(shared).into();
@@ -281,43 +282,9 @@ impl Combining {
         }
         let mut extent = Extent::new(&hospitals, makeup, self.min_share);
         if makeup != Makeup::BaseAlone {
-            extent.trained = self.trained(&hospitals, members, makeup);
+            extent.shortfall = Shortfall::of(self.site, &hospitals, members, learner);
         }
         extent
-    }
-
-    /// Among the hospitals that are reachable and contribute. A member that is left out as unsound
-    /// counts as trained, since a full retrain lacks it too.
-    fn trained(
-        &self,
-        hospitals: &[(Presence, Seating)],
-        members: &Members,
-        makeup: Makeup,
-    ) -> Option<Trained> {
-        let senders = members.others.iter().filter(|(_, parts)| !parts.is_empty());
-        let mut senders = BTreeSet::from_iter(senders.map(|(sender, _)| *sender));
-        senders.extend(members.missing.iter().map(|&(sender, _)| sender));
-        let arrived = self.verdicts.members.iter();
-        let arrived = BTreeSet::from_iter(arrived.map(|(site, member)| (*site, member.shard)));
-        let shares = |&(presence, seating): &(Presence, Seating)| {
-            let site = presence.site;
-            if seating.is_refused || presence.shards_total == 0 {
-                return None;
-            }
-            presence.share_serving?;
-            match members.reports.get(&site) {
-                Some(report) => {
-                    let has_arrived = |shard| arrived.contains(&(site, shard));
-                    MemberShares::reported(site, report, seating, has_arrived)
-                }
-                None if senders.contains(&site) => {
-                    MemberShares::unreported(presence, seating, makeup)
-                }
-                None => None,
-            }
-        };
-        let shares = Vec::from_iter(hospitals.iter().filter_map(shares));
-        Trained::among(self.site, &shares)
     }
 
     fn note(&mut self, verdicts: Verdicts) {

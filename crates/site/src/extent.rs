@@ -3,9 +3,10 @@
 //! A version says what each hospital has in service. From that go the members that this site does
 //! not serve, and then those that gave no probability for the hour in question.
 
-use tamsin_protocol::{MemberReport, Presence, SiteId};
+use tamsin_protocol::Presence;
 
 use crate::error::Error;
+use crate::shortfall::Shortfall;
 
 /// What became of one hospital's members at this site.
 #[derive(Clone, Copy, Debug, Default)]
@@ -34,12 +35,9 @@ const IMMATERIAL_SHARE: f64 = 0.05;
 /// if there is no base.
 pub(crate) const DEFAULT_MIN_SHARE: f64 = 0.05;
 
-/// Unless a site sets `min_serving_share`, it refuses while a smaller share of the members is trained.
-/// It cannot know what they add to the base, and that can be ten points of AUROC.
+/// Unless a site sets `min_serving_share`, a new layout or model takes over only with this share of its
+/// members. Nobody has scored those yet, so with fewer the site would refuse predictions.
 pub(crate) const DEFAULT_MIN_TRAINED: f64 = 0.9;
-
-/// Exactly nine tenths of the members are enough, however the sum of their shares is rounded.
-const ROUNDING: f64 = 1e-9;
 
 /// How much of the model a site serves.
 #[derive(Clone, Copy, Debug, Default)]
@@ -59,7 +57,7 @@ pub struct Extent {
     /// a member back. Such a member still counts among `shards_serving`.
     lacks_slices: bool,
     /// Nothing if no hospital's members count.
-    pub(crate) trained: Option<Trained>,
+    pub(crate) shortfall: Option<Shortfall>,
     min_share: Option<f64>,
     members: u32,
 }
@@ -141,23 +139,11 @@ impl Extent {
         Ok(self)
     }
 
-    /// Refuses while too many members are being retrained, unless the site has set `min_serving_share`.
-    pub(crate) fn require_trained(self) -> Result<(), Error> {
-        match self.trained {
-            Some(Trained { share, fewest_at })
-                if self.min_share.is_none() && share < DEFAULT_MIN_TRAINED =>
-            {
-                Err(Error::unavailable(format!(
-                    "too little of the model is serving: {:.1}% of its members, while the rest are \
-                     being trained or on their way; {fewest_at} has the fewest. If `tamsin model \
-                     score` shows that they add under a point to the base, set \
-                     `min_serving_share = 0` in site.toml. Otherwise the hospitals can approve \
-                     `--serve-while-retraining`",
-                    100.0 * share
-                )))
-            }
-            _ => Ok(()),
-        }
+    /// Refuses while the members that it lacks are worth over a point, unless the site has set
+    /// `min_serving_share`.
+    pub(crate) fn require_members(self) -> Result<(), Error> {
+        let shortfall = self.shortfall.filter(|_| self.min_share.is_none());
+        shortfall.map_or(Ok(()), Shortfall::require_slight)
     }
 
     /// Whether enough of the model is missing that a risk must say so. Without a base, any is.
@@ -170,87 +156,14 @@ impl Extent {
     }
 }
 
-/// The shares of one reachable hospital's members.
-pub(crate) struct MemberShares {
-    site: SiteId,
-    /// Those that are trained and have arrived.
-    at_hand: f64,
-    /// All but those that erasures keep out. That lasts until the retrained member has arrived.
-    if_excused: f64,
-}
-
-impl MemberShares {
-    /// By the hospital's own word. Nothing if a full retrain would have no member of it.
-    pub(crate) fn reported(
-        site: SiteId,
-        report: &MemberReport,
-        seating: Seating,
-        has_arrived: impl Fn(u32) -> bool,
-    ) -> Option<Self> {
-        let of_members = |count: u32| f64::from(count) / f64::from(report.members_due);
-        let of_slices = |count: u32| f64::from(count) / f64::from(report.slices_due());
-        let awaited = report
-            .retrained
-            .iter()
-            .filter(|&&shard| !has_arrived(shard));
-        let awaited = seating.missing.min(awaited.count() as u32);
-        let untainted = 1.0 - of_slices(report.slices_retraining);
-        (report.members_due > 0).then(|| Self {
-            site,
-            at_hand: untainted - of_slices(report.slices_untrained) - of_members(seating.missing),
-            if_excused: untainted - of_members(awaited),
-        })
-    }
-
-    /// If the hospital or the leader runs release d5d8d780, nobody says why members are lacking.
-    pub(crate) fn unreported(presence: Presence, seating: Seating, makeup: Makeup) -> Option<Self> {
-        let shards = f64::from(presence.shards_total);
-        let trained = match makeup {
-            Makeup::MembersAlone => presence.share_serving?,
-            _ => f64::from(presence.shards_serving) / shards,
-        };
-        Some(Self {
-            site: presence.site,
-            at_hand: trained - f64::from(seating.missing) / shards,
-            if_excused: 1.0,
-        })
-    }
-}
-
-/// How many of the members are trained and have arrived.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Trained {
-    /// The mean over the hospitals.
-    share: f64,
-    fewest_at: SiteId,
-}
-
-impl Trained {
-    /// One hospital other than the site's `own` is excused for whatever it lacks, except through
-    /// erasures. Its slow link or first training must not stop the others from serving.
-    pub(crate) fn among(own: SiteId, hospitals: &[MemberShares]) -> Option<Self> {
-        let fewest = hospitals
-            .iter()
-            .min_by(|one, other| one.at_hand.total_cmp(&other.at_hand))?;
-        let at_hand = hospitals.iter().map(|hospital| hospital.at_hand);
-        let excusable = hospitals
-            .iter()
-            .filter(|hospital| hospital.site != own)
-            .map(|hospital| hospital.if_excused - hospital.at_hand);
-        let sum = at_hand.sum::<f64>() + excusable.fold(0.0, f64::max);
-        Some(Self {
-            share: sum.max(0.0) / hospitals.len() as f64 + ROUNDING,
-            fewest_at: fewest.site,
-        })
-    }
-}
-
 fn mean(shares: &[f64]) -> Option<f64> {
     (!shares.is_empty()).then(|| shares.iter().sum::<f64>() / shares.len() as f64)
 }
 
 #[cfg(test)]
 mod tests {
+    use tamsin_protocol::SiteId;
+
     use super::*;
 
     /// A hospital that has all its ten shards in the version.
@@ -316,50 +229,6 @@ mod tests {
             };
             assert_eq!([1, 3].map(is_partial_without), [false, true]);
         }
-    }
-
-    #[test]
-    fn by_default_retraining_anywhere_causes_a_refusal_but_one_slow_link_does_not() {
-        let serves = |min_share, shares: &[(f64, f64)]| {
-            let mut extent = Extent::new(&[hospital(10, 0)], Makeup::MembersOverBase, min_share);
-            let shares = shares.iter().map(|&(at_hand, if_excused)| MemberShares {
-                site: SiteId(1),
-                at_hand,
-                if_excused,
-            });
-            extent.trained = Trained::among(SiteId(2), &Vec::from_iter(shares));
-            extent.require_trained().is_ok()
-        };
-        let (whole, retraining, slow) = ((1.0, 1.0), (0.0, 0.0), (0.0, 1.0));
-        assert!(serves(None, &[(0.95, 0.95), (0.9, 0.9), whole, slow]));
-        assert!(!serves(None, &[whole, whole, whole, retraining]));
-        assert!(!serves(None, &[whole, whole, slow, slow]));
-        assert!(serves(None, &[&[whole; 9][..], &[retraining]].concat()));
-        assert!(serves(None, &[]));
-        assert!(serves(Some(0.0), &[retraining; 3]));
-    }
-
-    #[test]
-    fn a_retrained_member_counts_as_out_until_it_has_arrived() {
-        let share = |retrained: &[u32], arrived: &[u32]| {
-            let report = MemberReport {
-                members_due: 4,
-                slices: 2,
-                slices_retraining: 2,
-                slices_untrained: 2,
-                retrained: retrained.to_vec(),
-            };
-            let seating = Seating {
-                missing: 2 - arrived.len() as u32,
-                ..Seating::default()
-            };
-            let has_arrived = |shard| arrived.contains(&shard);
-            let shares = MemberShares::reported(SiteId(2), &report, seating, has_arrived);
-            Trained::among(SiteId(1), &[shares.unwrap()]).unwrap().share
-        };
-        assert_eq!(share(&[0], &[1]), 0.5 + ROUNDING);
-        assert_eq!(share(&[0], &[0]), 0.75 + ROUNDING);
-        assert_eq!(share(&[], &[]), 0.75 + ROUNDING);
     }
 
     #[test]

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use tamsin_learn::worth::Worth;
 use tamsin_protocol::site::Trouble;
 use tamsin_protocol::{Digest, HospitalName, Quota, SiteId};
 use tokio::sync::oneshot;
@@ -41,6 +42,8 @@ pub struct Status {
     pub layout_trouble: Option<String>,
     /// The hospitals, itself included, of which it leaves members out.
     pub left_out: Vec<LeftOut>,
+    /// What the members are worth to it, if the model has any.
+    pub worth: Option<Worth>,
     /// Its records, checkpoints and training.
     pub engine: tamsin_unlearn::Status,
 }
@@ -71,6 +74,7 @@ impl Site {
                 quotas_used_up: rules.quotas_used_up().to_vec(),
                 layout_trouble,
                 left_out: serving.left_out(),
+                worth: serving.worth(),
                 engine,
             }
         })

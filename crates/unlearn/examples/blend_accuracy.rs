@@ -15,6 +15,12 @@ use tamsin_protocol::{Digest, Layout, Parts};
 use tamsin_records::{Labels, Row, read_file};
 use tamsin_synth::{Population, Settings};
 
+/// Small shards, of which a storm leaves a few in service.
+const LAYOUT: Layout = Layout {
+    shards: 20,
+    slices: 50,
+};
+
 /// A storm of 5,000 among the brief's patients erases about one in this many.
 const ERASED_ONE_IN: usize = 50;
 const SYNTHETIC_HELD_OUT: u32 = 4000;
@@ -99,7 +105,7 @@ fn contribute(learner: &dyn Learner, stays: &Stays, seed: Seed) -> Result<[Parts
     };
     let (before, after) = (base_parts(&before)?, base_parts(&after)?);
 
-    let Layout { shards, slices } = tamsin_learn::default_layout("mlp");
+    let Layout { shards, slices } = LAYOUT;
     let [mut whole, mut dropped, mut rolled_back] = [(); 3].map(|()| learner.tally());
     for shard in 0..shards {
         let (mut state, mut run) = (learner.start(hash(&(seed, shard)))?, learner.run(slices));
@@ -129,6 +135,7 @@ fn contribute(learner: &dyn Learner, stays: &Stays, seed: Seed) -> Result<[Parts
     Ok(moments.map(|(base, tally)| {
         let (base, members) = (base.clone(), tally.parts(seed));
         Bundle {
+            score: None,
             base,
             members,
             shards,
@@ -138,7 +145,8 @@ fn contribute(learner: &dyn Learner, stays: &Stays, seed: Seed) -> Result<[Parts
 }
 
 fn measure(world: &World, seed: u64) -> Result<()> {
-    let mut spec = tamsin_learn::default_spec("mlp", seed)?;
+    let spec = tamsin_learn::default_spec("mlp", seed)?;
+    let (mut spec, _) = tamsin_learn::suited_to_shards(LAYOUT.shards, spec);
     let base = tamsin_learn::default_spec("ridge", seed)?;
     let base = tamsin_learn::suited_to(world.hospitals.len(), base);
     spec.base = Some(base.settings);
@@ -177,10 +185,7 @@ fn measure(world: &World, seed: u64) -> Result<()> {
     };
 
     let (served, base) = (log_odds(0)?, log_odds(1)?);
-    let (blending, shards) = (
-        learner.blending(),
-        tamsin_learn::default_layout("mlp").shards,
-    );
+    let (blending, shards) = (learner.blending(), LAYOUT.shards);
     let standing = |stays: &Stays| {
         blending.standing(stays.iter().map(Vec::len).sum::<usize>() as u64 / u64::from(shards))
     };

@@ -421,8 +421,8 @@ impl Inspection {
             .iter()
             .filter_map(|retrained| retrained.heads.last().copied())
             .collect();
-        let parts = tally.parts(noise_seed(&self.secret, &heads));
-        Ok(Portion::new(heads, parts, self.contribute))
+        let noise = noise_seed(&self.secret, &heads);
+        Ok(Portion::new(heads, &*tally, noise, self.contribute))
     }
 }
 

@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use tamsin_learn::blend::Bundle;
-use tamsin_learn::{Learner, Run, Seed, Stop, budget};
+use tamsin_learn::worth::Scorecard;
+use tamsin_learn::{Learner, Run, Seed, Stop, Tally, budget, worth};
 use tamsin_protocol::{
-    Budget, Contribution, Digest, Layout, ModelSpec, Parts, Pseudonym, ShardHead, ShardId, SiteId,
+    Budget, Contribution, Digest, Layout, ModelSpec, Parts, Pseudonym, Score, ShardHead, ShardId,
+    SiteId,
 };
 use tamsin_store::{Frame, Index, Secret, Summary};
 
@@ -30,15 +32,28 @@ pub struct TrainingPlan {
 pub(crate) struct Portion {
     pub heads: Vec<ShardHead>,
     pub parts: Parts,
+    /// See [`Tally::score`].
+    pub score: Option<Score>,
 }
 
 impl Portion {
     /// A site that does not `contribute` drops the members that it would share.
-    pub(crate) fn new(heads: Vec<ShardHead>, mut parts: Parts, contribute: bool) -> Self {
+    pub(crate) fn new(
+        heads: Vec<ShardHead>,
+        tally: &dyn Tally,
+        noise: Seed,
+        contribute: bool,
+    ) -> Self {
+        let mut parts = tally.parts(noise);
         if !contribute {
             parts.shared.clear();
         }
-        Self { heads, parts }
+        let score = tally.score().filter(|_| contribute);
+        Self {
+            heads,
+            parts,
+            score,
+        }
     }
 }
 
@@ -130,6 +145,17 @@ pub(crate) struct ShardRun {
     slices_read: u32,
     all: Content,
     newest: Content,
+    /// How many patients it has read, if it [holds some out](TrainingPlan::holds_out).
+    rank: Option<usize>,
+    scorecard: Option<Scorecard>,
+    slices: u32,
+}
+
+/// Whether a shard that [holds patients out](TrainingPlan::holds_out) does so with this one, whose place
+/// among its patients is `rank`. Its label lists them all the same, so their erasure replays it.
+pub(crate) fn is_held_out(rank: usize, patient: Pseudonym) -> bool {
+    // The first half of a pseudonym gives the patient's slice.
+    worth::is_held_out(rank, u128::from_be_bytes(patient.0) as u64)
 }
 
 impl ShardRun {
@@ -147,9 +173,21 @@ impl ShardRun {
         summaries().for_each(|patient| self.all.add(patient));
         self.newest = Content::of(summaries());
         self.slices_read += 1;
-        let charts = patients.iter().map(Frame::chart);
-        self.run
-            .read(charts.flat_map(|chart| chart.stays.into_values()).collect());
+        let (mut learned, mut held_out) = (Vec::new(), Vec::new());
+        for patient in patients {
+            let stays = patient.chart().stays.into_values();
+            let rank = self.rank.as_mut().filter(|_| patient.summary.rows > 0);
+            match rank.map(|rank| std::mem::replace(rank, *rank + 1)) {
+                Some(rank) if is_held_out(rank, patient.pseudonym) => {
+                    held_out.push(stays.collect())
+                }
+                _ => learned.extend(stays),
+            }
+        }
+        if let Some(scorecard) = &mut self.scorecard {
+            scorecard.read(&learned, held_out);
+        }
+        self.run.read(learned);
         self.newest.rows
     }
 
@@ -161,7 +199,11 @@ impl ShardRun {
     /// The shard's state after the slice that was read last.
     pub fn train(&mut self, state: Vec<u8>, stop: &Stop) -> Result<Vec<u8>, Error> {
         let seed = self.seeds.to_reach(self.slices_read);
-        Ok(self.run.train(state, seed, stop)?)
+        let state = self.run.train(state, seed, stop)?;
+        Ok(match &self.scorecard {
+            Some(card) if self.slices_read == self.slices => card.complete(&state, stop)?,
+            _ => state,
+        })
     }
 
     /// Where that leads from `base`. The earlier slices count as this run read them, since they may
@@ -212,6 +254,12 @@ impl TrainingPlan {
         })
     }
 
+    /// Whether a tenth of the patients are kept from the member, so that it can be scored on them. With
+    /// more shards than one, each has the others' patients for that.
+    pub(crate) fn holds_out(&self) -> bool {
+        self.layout.shards == 1 && self.spec.base.is_some() && self.learner.may_hold_out()
+    }
+
     /// All the shards that a site contributes, the base's last.
     pub fn shards(&self) -> Vec<ShardId> {
         let base = self.spec.base.iter().flat_map(|_| 0..Layout::BASE.shards);
@@ -254,6 +302,7 @@ impl TrainingPlan {
                     base: base.parts,
                     members: members.parts,
                     shards: self.layout.shards,
+                    score: members.score.filter(|_| trimmed.is_empty()),
                 };
                 (base.heads, bundle.pack())
             }
@@ -324,6 +373,9 @@ impl TrainingPlan {
             slices_read: 0,
             all: Content::default(),
             newest: Content::default(),
+            rank: self.holds_out().then_some(0),
+            scorecard: Scorecard::of(&self.learner).filter(|_| self.holds_out()),
+            slices: self.layout.slices,
         }
     }
 

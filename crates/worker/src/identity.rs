@@ -68,6 +68,10 @@ pub struct Identity {
     pub shared: bool,
     /// Whether it keeps the features' directions by itself.
     pub monotone: bool,
+    /// See [`Learner::may_hold_out`](tamsin_learn::Learner::may_hold_out). A model spec says this, and no
+    /// worker does.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub hold_out: bool,
     /// The layout that suits it.
     pub layout: Layout,
     /// A hash for each of the learner's source files, and a version for each library.
@@ -88,7 +92,7 @@ impl Identity {
             learner: LEARNER.into(),
             seed,
             features: DEFAULT_FEATURES.into(),
-            settings: self.settings(),
+            settings: self.settings(true),
             base: None,
         }
     }
@@ -103,12 +107,24 @@ impl Identity {
         format!(
             "{}-{:?}",
             self.name,
-            Digest::of("tamsin worker identity 1", &[self.settings().as_bytes()])
+            Digest::of(
+                "tamsin worker identity 1",
+                &[self.settings(false).as_bytes()]
+            )
         )
     }
 
-    fn settings(&self) -> String {
-        toml::to_string(self).expect("plain values and tables of them are valid TOML")
+    /// Whether a model spec asks for just this learner, whatever it says of holding patients out.
+    pub fn is_in(&self, spec: &ModelSpec) -> bool {
+        Self::in_spec(spec).is_ok_and(|other| other.settings(false) == self.settings(false))
+    }
+
+    fn settings(&self, hold_out: bool) -> String {
+        let identity = Self {
+            hold_out,
+            ..self.clone()
+        };
+        toml::to_string(&identity).expect("plain values and tables of them are valid TOML")
     }
 
     /// Refuses a worker that runs other code than this, and names each difference.

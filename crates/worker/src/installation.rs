@@ -148,6 +148,7 @@ mod tests {
             name: "trees".into(),
             shared: false,
             monotone: false,
+            hold_out: false,
             layout: Layout::BASE,
             fingerprint: BTreeMap::new(),
             sample: SampleModel::default(),

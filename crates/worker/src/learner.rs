@@ -23,6 +23,7 @@ const SKLEARN_CODE_VERSION: &str = "tamsin worker 6";
 pub struct WorkerLearner {
     identity: Digest,
     member_cost: Budget,
+    may_hold_out: bool,
     pool: Arc<Pool>,
     form: Form,
 }
@@ -32,7 +33,7 @@ impl WorkerLearner {
         let features = Arc::new(Features::parse(&spec.features)?);
         let wanted = Identity::in_spec(spec)?;
         let form = Form::new(&wanted, &features);
-        let member_cost = wanted.sample.cost;
+        let (member_cost, may_hold_out) = (wanted.sample.cost, wanted.hold_out);
         let code_version = match wanted.fingerprint.contains_key("tamsin.sklearn") {
             true => SKLEARN_CODE_VERSION,
             false => CODE_VERSION,
@@ -43,6 +44,7 @@ impl WorkerLearner {
         Ok(Self {
             identity: Digest::of(code_version, &[&spec.trained().0, bits[0], bits[1]]),
             member_cost,
+            may_hold_out,
             pool: Arc::new(pool),
             form,
         })
@@ -126,6 +128,10 @@ impl Learner for WorkerLearner {
         } else {
             Blending::HOME
         }
+    }
+
+    fn may_hold_out(&self) -> bool {
+        self.may_hold_out
     }
 
     fn combiner(&self) -> Box<dyn Combiner> {

@@ -153,8 +153,18 @@ async fn status_of(app: &App) -> Result<Status> {
         left_out: (status.left_out.into_iter())
             .map(|it| (it.site.to_string(), it.reason))
             .collect(),
+        members_worth: status.worth.map(members_worth),
         drafts: (app.office.open_list_count() + waits_ms.len()) as u64,
     })
+}
+
+fn members_worth(worth: tamsin_learn::worth::Worth) -> tamsin_client::shapes::MembersWorth {
+    let rounded = |points: f64| (100.0 * points).round() / 100.0;
+    tamsin_client::shapes::MembersWorth {
+        measured: worth.measured.map(rounded),
+        at_most: rounded(worth.at_most),
+        lacking_at_most: rounded(worth.lacking),
+    }
 }
 
 fn stranded_lists(app: &App) -> Option<String> {
@@ -228,6 +238,14 @@ pub async fn scrape(State(app): State<App>) -> Result<Scrape> {
         "Whether nothing is left to train, purge or publish",
         status.settled,
     );
+    if let Some(worth) = status.members_worth {
+        if let Some(points) = worth.measured {
+            let help = "The points of AUROC that the members add to the base, as measured";
+            scrape.real_gauge("members_worth_points", help, points);
+        }
+        let help = "The most points of AUROC that the members which the site lacks may be worth";
+        scrape.real_gauge("members_lacking_points", help, worth.lacking_at_most);
+    }
     scrape.gauge("patients", "Patients held", status.patients);
     scrape.gauge("records", "Records held", status.records);
     scrape.gauge(

@@ -549,8 +549,21 @@ pub struct Shard {
     pub checkpoint: Digest,
 }
 
+/// What the members add to the base, in points of AUROC.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct MembersWorth {
+    /// The mean of what the hospitals have measured on patients whom their members never saw. Nothing if
+    /// they have measured too little.
+    pub measured: Option<f64>,
+    /// The upper end of its interval. Members that nobody has measured count as 10.
+    pub at_most: f64,
+    /// The same for the members that this site lacks now. Over 1, it refuses predictions, unless it has
+    /// set `min_serving_share`.
+    pub lacking_at_most: f64,
+}
+
 /// A site's own view of itself. It is given even when no hub can be reached.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
     /// Such as `site-3`.
     pub site: String,
@@ -607,6 +620,9 @@ pub struct Status {
     pub trouble: Option<String>,
     /// Hospitals of which this site leaves members out, its own included, each with the reason.
     pub left_out: std::collections::BTreeMap<String, String>,
+    /// What the members add to the base. Nothing if the model has no members.
+    #[serde(default)]
+    pub members_worth: Option<MembersWorth>,
     /// The machines with workers that were lost before they had confirmed that they are clean.
     /// Erasures of the patients whom they were sent are not complete meanwhile.
     #[serde(default)]

@@ -1,18 +1,20 @@
 //! How far each layout of `mlp` over the base lies below the same learner on all records pooled.
-//! `tamsin plan` quotes these figures.
+//! `tamsin plan` quotes these figures. Beside them it prints what the hospitals' own scores say.
 //!
 //! `cargo run --release -p tamsin-evaluation --example layout_gap -- --sign parity --seed 1`
 
+mod scoring;
 mod world;
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Instant;
 
 use anyhow::{Context, Result};
 use clap::Parser;
 use rayon::prelude::*;
 use tamsin_evaluation::{Cohort, Settings, train_whole, weigh};
-use tamsin_learn::blend::between;
+use tamsin_learn::blend::{self, between};
 use tamsin_learn::{Learner, Members, Model, Stop, metrics};
 use tamsin_protocol::{Layout, Parts};
 use tamsin_records::{Row, Stay};
@@ -20,7 +22,7 @@ use tamsin_synth::Sign;
 
 use self::world::{World, hash};
 
-const WEIGHTS: [f64; 6] = [0.0, 0.1, 0.25, 0.5, 0.75, 1.0];
+const WEIGHTS: [f64; 11] = [0.0, 0.02, 0.05, 0.1, 0.15, 0.2, 0.25, 0.35, 0.5, 0.75, 1.0];
 
 #[derive(Parser)]
 struct Args {
@@ -45,6 +47,9 @@ struct Args {
     /// Leave out the yardstick, which takes longest
     #[arg(long)]
     no_pooled: bool,
+    /// Train a single shard on all its patients, and so leave it unscored
+    #[arg(long)]
+    no_hold_out: bool,
 }
 
 fn layout(text: &str) -> Result<Layout> {
@@ -65,30 +70,48 @@ fn main() -> Result<()> {
     let mut settings: toml::Table = spec.settings.parse()?;
     settings.extend(args.setting.into_iter().flatten());
     spec.settings = settings.to_string();
-    let learner = &*tamsin_learn::learner(&spec)?;
+    let members = tamsin_learn::learner(&spec)?;
+    let learner = &*members;
     let base_spec = tamsin_learn::default_spec("ridge", args.seed)?;
     let base_spec = tamsin_learn::suited_to(args.hospitals, base_spec);
-    let base = &*tamsin_learn::learner(&base_spec)?;
+    let base = tamsin_learn::learner(&base_spec)?;
 
-    let whole = Layout {
-        shards: 1,
+    let quarters = Layout {
+        shards: 4,
         slices: 1,
     };
-    let bases = contributions(base, &world, whole)?;
+    let base_states = train(&*base, &world, quarters, false)?;
+    let bases = contributions(&*base, &world, &base_states)?;
     let base_risks = risks(&world, |place| {
-        serve(base, &Members::among(&bases, Some(place)))
+        serve(&*base, &Members::among(&bases, Some(place)))
     })?;
+    let blended = &*blend::over(Arc::clone(&base), Arc::clone(&members));
     println!("AUROC at the weights {WEIGHTS:?}");
     let federated = || {
         for &layout in &args.layouts {
-            let all = contributions(learner, &world, layout)?;
+            let began = Instant::now();
+            let holds_out = layout.shards == 1 && !args.no_hold_out;
+            let states = train(learner, &world, layout, holds_out)?;
+            let (all, training) = (contributions(learner, &world, &states)?, began.elapsed());
             let name = format!("{}x{}", layout.shards, layout.slices);
             let shared = risks(&world, |place| {
                 serve(learner, &Members::among(&all, Some(place)))
             })?;
             report(&world, &format!("{name} shared"), &base_risks, &shared)?;
+            let half = &all[..all.len().div_ceil(2)];
+            let half = risks(&world, |_| serve(learner, &Members::among(half, None)))?;
+            report(&world, &format!("{name} half"), &base_risks, &half)?;
             let home = risks(&world, |place| serve(learner, &Members::alone(&all[place])))?;
             report(&world, &format!("{name} home"), &base_risks, &home)?;
+            if holds_out || layout.shards > 1 {
+                let began = Instant::now();
+                let hospitals = (&world.hospitals, &base_states, &states).into_par_iter();
+                let hospitals = hospitals
+                    .map(|(stays, base, members)| scoring::hospital(blended, stays, base, members));
+                let hospitals = hospitals.collect::<Result<Vec<_>>>()?;
+                let cost = began.elapsed().div_duration_f64(training);
+                scoring::report(&name, &hospitals, cost);
+            }
         }
         anyhow::Ok(())
     };
@@ -108,26 +131,45 @@ fn main() -> Result<()> {
     pooled.and(federated)
 }
 
-/// What each hospital makes of its records.
-fn contributions(learner: &dyn Learner, world: &World, layout: Layout) -> Result<Vec<Parts>> {
+/// Each hospital's last checkpoint of each shard.
+fn train(
+    learner: &dyn Learner,
+    world: &World,
+    layout: Layout,
+    holds_out: bool,
+) -> Result<Vec<Vec<Vec<u8>>>> {
     let Layout { shards, slices } = layout;
-    let contribute = |(hospital, stays): (usize, &Vec<Stay>)| {
+    let train = |hospital: usize, stays: &[Stay], shard: u32| {
+        let seed = |step: u32| hash(&(world.seed, hospital, shard, step));
+        let (mut state, mut run) = (learner.start(seed(0))?, learner.run(slices));
+        for slice in 0..slices {
+            let cell = (shard * slices + slice) as usize;
+            let is_dealt = |&(place, _): &(usize, &Stay)| {
+                scoring::cell_of(place, stays, (shards * slices) as usize) == cell
+                    && !(holds_out && scoring::is_held_out(place))
+            };
+            let dealt = stays.iter().enumerate().filter(is_dealt);
+            run.read(dealt.map(|(_, stay)| stay.rows.clone()).collect());
+            state = run.train(state, seed(slice + 1), &Stop::default())?;
+        }
+        Ok(state)
+    };
+    let hospitals = world.hospitals.par_iter().with_max_len(1).enumerate();
+    hospitals
+        .map(|(hospital, stays)| (0..shards).map(|it| train(hospital, stays, it)).collect())
+        .collect()
+}
+
+/// What each hospital makes of its checkpoints.
+fn contributions(learner: &dyn Learner, world: &World, all: &[Vec<Vec<u8>>]) -> Result<Vec<Parts>> {
+    let contribute = |(hospital, states): (usize, &Vec<Vec<u8>>)| {
         let mut tally = learner.tally();
-        for shard in 0..shards {
-            let seed = |step: u32| hash(&(world.seed, hospital, shard, step));
-            let (mut state, mut run) = (learner.start(seed(0))?, learner.run(slices));
-            for slice in 0..slices {
-                let dealt = stays.iter().skip((shard + shards * slice) as usize);
-                let dealt = dealt.step_by((shards * slices) as usize);
-                run.read(dealt.map(|stay| stay.rows.clone()).collect());
-                state = run.train(state, seed(slice + 1), &Stop::default())?;
-            }
-            tally.insert(shard, &state)?;
+        for (shard, state) in (0..).zip(states) {
+            tally.insert(shard, state)?;
         }
         Ok(tally.parts(hash(&(world.seed, hospital))))
     };
-    let hospitals = world.hospitals.par_iter().with_max_len(1);
-    hospitals.enumerate().map(contribute).collect()
+    all.iter().enumerate().map(contribute).collect()
 }
 
 fn serve(learner: &dyn Learner, members: &Members) -> Result<Arc<dyn Model>> {

@@ -2,12 +2,12 @@
 //!
 //! The shared parts are a header, then the base's, then the members'. Those that stay at home are
 //! the base's and then the members'. The header says how many parts the base has in each list, and how
-//! many shards the hospital has. Members keep their own parts, so dropping one sends no other again.
+//! many shards the hospital has, and then gives its member's score if that has one. Members keep their own parts, so dropping one sends no other again.
 //!
 //! A hospital that does not contribute keeps the header at home too, as its first part there. The
 //! others then count none of its shards.
 
-use tamsin_protocol::{Part, Parts};
+use tamsin_protocol::{Part, Parts, Score};
 
 use crate::Error;
 
@@ -20,6 +20,8 @@ pub struct Bundle {
     pub members: Parts,
     /// How many members there would be if every shard were in service.
     pub shards: u32,
+    /// What the members' tally gave as their score. It goes when they do.
+    pub score: Option<Score>,
 }
 
 impl Bundle {
@@ -31,7 +33,8 @@ impl Bundle {
         }
         let count = |parts: &[Part]| u8::try_from(parts.len()).expect("a base has few parts");
         let counts = [count(&base.shared), count(&base.home)];
-        let header = Part::new([&counts[..], &self.shards.to_le_bytes()].concat());
+        let score = self.score.map(Score::to_bytes).unwrap_or_default();
+        let header = Part::new([&counts[..], &self.shards.to_le_bytes(), &score].concat());
         let mut parts = Parts {
             shared: [base.shared, members.shared].concat(),
             home: [base.home, members.home].concat(),
@@ -66,6 +69,7 @@ impl Bundle {
             base: parts(view.base, base_home),
             members: parts(view.members, members_home),
             shards: view.shards,
+            score: view.score,
         })
     }
 }
@@ -76,6 +80,7 @@ pub(super) struct View<'a> {
     pub base: &'a [Part],
     pub members: &'a [Part],
     pub shards: u32,
+    pub score: Option<Score>,
     base_home: usize,
 }
 
@@ -86,14 +91,21 @@ impl<'a> View<'a> {
             return Ok(None);
         };
         let malformed = || Error::Malformed("contribution: its header does not fit it".into());
-        let &[base_shared, base_home, ref shards @ ..] = &header.bytes()[..] else {
+        let &[base_shared, base_home, a, b, c, d, ref rest_of_header @ ..] = &header.bytes()[..]
+        else {
             return Err(malformed());
+        };
+        let score = match Score::take_from(rest_of_header) {
+            Some((score, [])) => Some(score),
+            _ if rest_of_header.is_empty() => None,
+            _ => return Err(malformed()),
         };
         let (base, members) = (rest.split_at_checked(base_shared.into())).ok_or_else(malformed)?;
         Ok(Some(Self {
             base,
             members,
-            shards: u32::from_le_bytes(shards.try_into().map_err(|_| malformed())?),
+            shards: u32::from_le_bytes([a, b, c, d]),
+            score,
             base_home: base_home.into(),
         }))
     }

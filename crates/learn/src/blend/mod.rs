@@ -18,8 +18,10 @@ use tamsin_records::Row;
 pub use self::bundle::Bundle;
 use self::bundle::View;
 use self::model::Mix;
+pub(crate) use self::model::log_odds;
 pub use self::model::{between, mix};
 use crate::ensemble::read_member;
+use crate::worth::{self, ScoredTally};
 use crate::{Combined, Combiner, Error, Learner, Members, Reversible, Run, Seed, Tally};
 
 /// How much a learner's members count beside the base.
@@ -38,6 +40,8 @@ pub struct Blending {
     pub full_at_records: u64,
     /// Whether a hospital serves all hospitals' members, or its own only.
     pub shared: bool,
+    /// Whether the scores in the members' checkpoints, if they have any, replace this rule.
+    pub heeds_scores: bool,
 }
 
 impl Blending {
@@ -47,6 +51,7 @@ impl Blending {
         share_max: 1.0,
         full_at_records: 50_000,
         shared: true,
+        heeds_scores: false,
     };
 
     /// For those of `mlp`. On real records a greater share made the model worse than its base; see
@@ -56,21 +61,30 @@ impl Blending {
         ..Self::SHARED
     };
 
+    /// For shared members whose scores have not proved them. This did no harm on real records.
+    pub const UNPROVEN: Self = Self {
+        weight: 0.05,
+        full_at_records: 200_000,
+        ..Self::SHARED
+    };
+
     /// For members that stay at their hospital.
     pub const HOME: Self = Self {
         weight: 0.35,
         share_max: 1.0,
         full_at_records: 200_000,
         shared: false,
+        heeds_scores: false,
     };
 
     /// The rule under a weight that the hospitals have chosen. They have judged the members as they
     /// are, so a small shard stands as high as a large one.
-    fn chosen(self, weight: f64) -> Self {
+    pub fn chosen(self, weight: f64) -> Self {
         Self {
             weight,
             share_max: 1.0,
             full_at_records: 1,
+            heeds_scores: false,
             ..self
         }
     }
@@ -104,7 +118,10 @@ pub fn weighted(
     members: Arc<dyn Learner>,
     weight: Option<Weight>,
 ) -> Arc<dyn Learner> {
-    let usual = members.blending();
+    let usual = Blending {
+        heeds_scores: members.scores_its_member(),
+        ..members.blending()
+    };
     let blending = weight.map_or(usual, |weight| usual.chosen(weight.into()));
     Arc::new(Blended {
         base,
@@ -167,7 +184,11 @@ impl Learner for Blended {
     }
 
     fn tally(&self) -> Box<dyn Tally> {
-        self.members.tally()
+        let (members, score) = (self.members.tally(), None);
+        match self.scores_its_member() {
+            true => Box::new(ScoredTally { members, score }),
+            false => members,
+        }
     }
 
     fn member_cost(&self) -> Budget {
@@ -180,6 +201,14 @@ impl Learner for Blended {
 
     fn blending(&self) -> Blending {
         self.blending
+    }
+
+    fn may_hold_out(&self) -> bool {
+        self.members.may_hold_out()
+    }
+
+    fn scores_its_member(&self) -> bool {
+        self.members.scores_its_member()
     }
 
     fn hides_from(&self) -> Option<u64> {
@@ -262,8 +291,10 @@ impl Combiner for Blender {
             let sum: f64 = standings.iter().sum();
             (blending.weight * sum / standings.len().max(1) as f64).min(blending.share_max)
         };
+        let scores = others.iter().flatten().map(|other| other.score);
+        let scores = scores.chain(own.iter().map(|own| own.score)).flatten();
         let (share, share_at_most) = (
-            share_under(self.blending),
+            share_under(worth::weighed(self.blending, scores)),
             share_under(self.blending.chosen(1.0)),
         );
 

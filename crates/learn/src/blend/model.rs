@@ -99,7 +99,7 @@ impl Model for Mix {
     }
 }
 
-fn log_odds(risk: f64) -> f64 {
+pub(crate) fn log_odds(risk: f64) -> f64 {
     let risk = risk.clamp(CERTAINTY_GAP, 1.0 - CERTAINTY_GAP);
     libm::log(risk / (1.0 - risk))
 }

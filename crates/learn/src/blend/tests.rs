@@ -39,6 +39,7 @@ fn over_base(members: &[(u64, f32)]) -> Parts {
     let base = constants_of(&[(1, probability(-4.0))]);
     let (members, shards) = (constants_of(members), 4);
     let bundle = Bundle {
+        score: None,
         base,
         members,
         shards,
@@ -52,6 +53,7 @@ fn over_base(members: &[(u64, f32)]) -> Parts {
 
 fn combine(shared: bool, all: &[Parts]) -> Combined {
     let blending = Blending {
+        heeds_scores: false,
         weight: 0.5,
         share_max: 1.0,
         full_at_records: FULL,

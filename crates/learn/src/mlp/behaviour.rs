@@ -14,9 +14,11 @@ const STAYS: u8 = 6;
 const SETTINGS: Settings = Settings {
     width: BLOCK,
     epochs: 1,
+    draws_min: 0,
     batch_rows: 16,
     learning_rate: 0.01,
     shrinkage: 0.01,
+    hold_out: false,
 };
 
 impl Mlp {

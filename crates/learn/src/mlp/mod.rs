@@ -39,15 +39,18 @@ pub const DEFAULT_SETTINGS: &str = include_str!("settings.toml");
 struct Settings {
     width: usize,
     epochs: u32,
+    /// Model specs of earlier releases lack it.
+    #[serde(default)]
+    draws_min: usize,
     batch_rows: usize,
     learning_rate: f32,
     /// After each step, every input's weight moves towards zero by this share of the learning rate.
-    // Off by default. At 0.015 and a width of 64, a large shard finds patterns that it otherwise
-    // misses, since it no longer spends its units on learning patients by heart. It is off because
-    // model specs that lack it must train to the same bits as ever, and at a width of 16 it can hide
-    // a pattern too. Turn it on with large shards. See journal/the-gap-to-pooled-training.md.
+    /// Model specs of earlier releases lack it. See journal/the-gap-to-pooled-training.md.
     #[serde(default)]
     shrinkage: f32,
+    /// See [`Learner::may_hold_out`].
+    #[serde(default)]
+    hold_out: bool,
 }
 
 impl Settings {
@@ -60,6 +63,7 @@ impl Settings {
             batch_rows,
             learning_rate,
             shrinkage,
+            ..
         } = settings;
         let rules = [
             (
@@ -162,6 +166,14 @@ impl Learner for Mlp {
 
     fn blending(&self) -> Blending {
         Blending::MLP
+    }
+
+    fn may_hold_out(&self) -> bool {
+        self.settings.hold_out
+    }
+
+    fn scores_its_member(&self) -> bool {
+        self.settings.hold_out
     }
 
     fn combiner(&self) -> Box<dyn Combiner> {

@@ -285,3 +285,11 @@ fn members_pass_neither_from_nor_to_a_release_that_knows_no_makes() {
     assert!(combined.model.is_none());
     assert!(matches!(combined.refused[..], [(0, Error::OtherMake)]));
 }
+
+#[test]
+fn in_several_shards_it_has_the_settings_and_slices_of_earlier_releases() {
+    let (spec, slices) = crate::suited_to_shards(20, crate::default_spec("mlp", 1).unwrap());
+    let settings = Settings::parse(&spec.settings).unwrap();
+    assert_eq!((settings.width, settings.draws_min, slices), (16, 0, 50));
+    assert_eq!(settings.shrinkage, 0.0);
+}

@@ -21,6 +21,8 @@ use crate::{Error, Run, Seed, Stop};
 
 /// How many records' gradients are worked out side by side.
 const GROUP: usize = 8;
+/// However small a shard is, `draws_min` takes it through its records no more often than this.
+const EPOCHS_FOR_DRAWS_MIN: usize = 12;
 /// An input that is no further from zero than this counts as zero.
 const NEGLIGIBLE: f32 = 1e-6;
 
@@ -53,6 +55,13 @@ impl Training {
 
     fn records(&self) -> usize {
         self.ends.last().copied().unwrap_or(0)
+    }
+
+    /// How many records are drawn for a slice that adds so many.
+    fn draws(&self, added: usize) -> usize {
+        let settings = self.mlp.settings;
+        let least = settings.draws_min / self.slices as usize;
+        (added * settings.epochs as usize).max(least.min(added * EPOCHS_FOR_DRAWS_MIN))
     }
 
     /// A record from the slices so far. The later of two picks chooses its slice.
@@ -105,7 +114,7 @@ impl Run for Training {
         let mut progress = Progress {
             state,
             random: ChaCha8Rng::from_seed(seed),
-            steps_left: (newest.len() * settings.epochs as usize).div_ceil(settings.batch_rows),
+            steps_left: self.draws(newest.len()).div_ceil(settings.batch_rows),
             waited: Duration::ZERO,
         };
         while progress.steps_left > 0 {

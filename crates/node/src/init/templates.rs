@@ -36,8 +36,8 @@ hubs = {hubs}
 lease = "{lease}"
 
 # Predictions are refused while a smaller share of the base, or of the members over it, is serving.
-# If it is not set, the base must have 0.05, and 0.9 of the reachable hospitals' members must be trained.
-# Set it to 0 if `tamsin model score` shows that the members add under a point to the base.
+# If it is not set, the base must have 0.05, and the members that are lacking must be worth at most a point
+# of AUROC. Set it to 0 to answer whatever they are worth.
 # min_serving_share = 0.9
 
 # Earlier releases stored ids with outer spaces. Up to this width, each id is also looked for in such

@@ -30,6 +30,8 @@ pub struct Members {
     pub unreadable: Vec<SiteId>,
     /// What the hospitals have stated of their members, the site's own included.
     pub reports: BTreeMap<SiteId, MemberReport>,
+    /// The hospitals of whose missing members none has arrived for ten seconds.
+    pub stalled: std::collections::BTreeSet<SiteId>,
 }
 
 impl Members {

@@ -5,8 +5,7 @@ use std::sync::Arc;
 
 use crate::{MemberReport, Millis, Parcel, SiteId};
 
-/// If none of a hospital's missing members has arrived for this long, the site stops waiting for those
-/// that are retrained. A hospital whose members do not get through is as good as unreachable.
+/// A hospital has *stalled* if none of its missing members has arrived for this long.
 const STALL_MS: Millis = 10_000;
 
 /// See [`ToSite::MemberReports`](crate::ToSite::MemberReports).
@@ -57,27 +56,20 @@ impl Reports {
         }
     }
 
-    /// Returns whether [`Self::in_force`] has changed.
+    /// Returns whether [`Self::stalled`] has changed.
     pub(super) fn notice_stalls(&mut self, now: Millis) -> bool {
-        let mut has_changed = false;
-        for (site, stalls_at) in &mut self.stalls_at {
-            if stalls_at.take_if(|at| now >= *at).is_some() {
-                let report = self.opened.get(site);
-                has_changed |= report.is_some_and(|report| !report.retrained.is_empty());
-            }
-        }
-        has_changed
+        let times = self.stalls_at.values_mut();
+        times.filter_map(|at| at.take_if(|at| now >= *at)).count() > 0
     }
 
-    /// Those of the opened version, without the retrained members that the site no longer waits for.
+    /// Those of the opened version.
     pub(super) fn in_force(&self) -> BTreeMap<SiteId, MemberReport> {
-        let mut reports = self.opened.clone();
-        for (site, report) in &mut reports {
-            if self.stalls_at.get(site) == Some(&None) {
-                report.retrained.clear();
-            }
-        }
-        reports
+        self.opened.clone()
+    }
+
+    pub(super) fn stalled(&self) -> BTreeSet<SiteId> {
+        let stalled = self.stalls_at.iter().filter(|(_, at)| at.is_none());
+        stalled.map(|(&site, _)| site).collect()
     }
 }
 
@@ -88,30 +80,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn retrained_members_are_awaited_for_as_long_as_their_own_hospitals_keep_arriving() {
+    fn a_hospital_stalls_only_once_its_own_members_have_stopped_arriving() {
         let [slow, stuck] = [SiteId(2), SiteId(3)];
-        let report = MemberReport {
-            members_due: 2,
-            slices: 1,
-            retrained: vec![0, 1],
-            ..MemberReport::default()
-        };
-        let mut reports = Reports {
-            changes: [slow, stuck]
-                .map(|site| (site, Some(report.clone())))
-                .into(),
-            ..Reports::default()
-        };
+        let mut reports = Reports::default();
         let parcel = |site| Parcel::of(site, &Bytes::new());
         let missing = || [slow, stuck].map(parcel).into_iter();
-        reports.take_changes(|_| true);
         reports.open(0, missing());
         reports.follow_arrivals(STALL_MS - 1, missing().take(1), missing());
         // A further version does not begin the wait again.
         reports.open(STALL_MS - 1, missing());
         assert!(!reports.notice_stalls(STALL_MS - 1));
         assert!(reports.notice_stalls(STALL_MS));
-        let awaited = |site| reports.in_force()[&site].retrained.len();
-        assert_eq!([slow, stuck].map(awaited), [2, 0]);
+        assert_eq!(reports.stalled(), [stuck].into());
     }
 }

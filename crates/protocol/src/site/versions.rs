@@ -196,10 +196,7 @@ impl Versions {
         }
         let version = version.clone();
         members.reports = session.reports.in_force();
-        // A leader of release d5d8d780 relays no report.
-        if let Some(own) = members.own.as_ref().and_then(|own| own.report.clone()) {
-            members.reports.insert(site, own);
-        }
+        members.stalled = session.reports.stalled();
         let mut contributions = members.contributions.iter().copied();
         let hospitals = contributions.clone().map(|(maker, _)| maker);
         self.installed = (hospitals.collect(), parts_of_others(&members));

@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use arc_swap::ArcSwapOption;
 use tamsin_learn::Model;
+use tamsin_learn::worth::Worth;
 use tamsin_node::lease_clock;
 use tamsin_protocol::site::Site as Rules;
 use tamsin_protocol::{Digest, LogIndex, Millis};
@@ -104,7 +105,7 @@ impl Serving {
             };
             let (model, extent) = current.model.as_ref().map_err(Error::clone)?;
             // This is judged here and not when a version is installed, so that no fence waits for it.
-            extent.require_trained()?;
+            extent.require_members()?;
             let value = ask(&**model, &current.lease);
             // Checked again, because the process may have been paused past a fence meanwhile.
             if current.lease.is_live() {
@@ -131,6 +132,13 @@ impl Serving {
             leased: current.lease.is_live(),
             lacks_members: current.lacks_members,
         })
+    }
+
+    /// What the members of the newest version are worth, if it has any.
+    pub(crate) fn worth(&self) -> Option<Worth> {
+        let current = self.current.load_full()?;
+        let (_, extent) = current.model.as_ref().ok()?;
+        Some(extent.shortfall?.worth)
     }
 
     /// The hospitals whose members the newest version has, and this site does not serve.

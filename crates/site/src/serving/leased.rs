@@ -117,7 +117,7 @@ impl Leased {
 }
 
 pub(super) fn can_answer(model: &Result<(Arc<dyn Model>, Extent), Error>) -> bool {
-    matches!(model, Ok((_, extent)) if extent.require_trained().is_ok())
+    matches!(model, Ok((_, extent)) if extent.require_members().is_ok())
 }
 
 pub(super) fn live(place: &ArcSwapOption<Leased>) -> Option<Arc<Leased>> {

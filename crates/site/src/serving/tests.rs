@@ -219,6 +219,7 @@ fn the_base_serves_under_its_own_name_while_a_member_is_slow_to_load() {
         };
         let (base, members, shards) = (parts(0), parts(1), 1);
         let bundle = Bundle {
+            score: None,
             base,
             members,
             shards,

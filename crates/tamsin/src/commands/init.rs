@@ -151,7 +151,7 @@ pub fn run(args: Args) -> Result<()> {
         && options.spec.weight().is_none_or(|it| f64::from(it) > 0.0)
     {
         println!(
-            "  erasure  a site refuses predictions while over a tenth of the members are being retrained.\n           \
+            "  erasure  a site refuses predictions while the members being retrained are worth over a point of AUROC.\n           \
              To answer meanwhile, see --serve-while-retraining, and min_serving_share in site.toml"
         );
     }

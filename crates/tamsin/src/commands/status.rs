@@ -288,6 +288,14 @@ fn print(concerns: &[String], network: Option<&Network>, statuses: &[Status]) {
     if let Some(version) = statuses.iter().find_map(|status| status.model_version) {
         println!("version   {version}");
     }
+    let worth = statuses.iter().find_map(|status| status.members_worth);
+    match worth.map(|worth| (worth.measured, worth.at_most)) {
+        Some((Some(points), at_most)) => println!(
+            "members   add {points:.1} points of AUROC to the base, and {at_most:.1} at most"
+        ),
+        Some(_) => println!("members   have not been measured against a base"),
+        None => {}
+    }
     let with_standby = statuses.iter().filter(|status| status.standby.is_some());
     let with_standby = Vec::from_iter(with_standby.map(|status| status.site.as_str()));
     if !with_standby.is_empty() {

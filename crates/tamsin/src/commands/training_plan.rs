@@ -8,7 +8,7 @@ use tamsin_client::shapes;
 use tamsin_learn::features::Features;
 use tamsin_learn::{budget, ridge};
 use tamsin_protocol::{Budget, Layout, ModelSpec, TrainingPlan, Weight};
-use tamsin_worker::Launch;
+use tamsin_worker::{Identity, Launch};
 
 use super::learner;
 
@@ -36,7 +36,8 @@ pub struct PlanArgs {
     #[arg(long)]
     no_base: bool,
     /// The members' share of the model, from 0 for the base alone to 1 for the members alone.
-    /// `tamsin model score` suggests one, and changing it trains nothing. With `auto`, the share
+    /// `tamsin model score` suggests one, and changing it trains nothing. With `auto`, mlp in one
+    /// shard gets up to 0.75 if it proves better than the base on held-out patients. Otherwise the share
     /// grows with the records in a shard, to 0.15 for mlp and to 0.5 at most [default: auto, or
     /// 0.05 for a new learner of --worker]
     #[arg(long, value_name = "SHARE", value_parser = weight_choice, conflicts_with = "no_base")]
@@ -125,22 +126,40 @@ impl PlanArgs {
             (None, Some(present)) => present.spec.features.clone(),
             (path, _) => learner::features(path.as_deref())?,
         };
+        let mut slices = None;
         let mut spec = match (&self.worker, self.learner.as_deref(), &present) {
-            (Some(worker), ..) => learner::vet(worker, &features)?.spec(seed),
+            (Some(worker), _, present) => {
+                let identity = learner::vet(worker, &features)?;
+                // Naming the learner in service again must not have its members trained again.
+                let same = present.iter().map(|it| &it.spec).find(|spec| {
+                    identity.is_in(spec) && (spec.seed, &spec.features) == (seed, &features)
+                });
+                ModelSpec {
+                    base: None,
+                    ..same.cloned().unwrap_or_else(|| identity.spec(seed))
+                }
+            }
             (_, name, Some(present)) if name.is_none_or(|name| name == present.spec.learner) => {
                 anyhow::ensure!(
                     present.spec.learner != tamsin_worker::LEARNER
                         || present.spec.features == features,
                     "your learner has to be checked on the new features; say how to start it with --worker"
                 );
-                present.spec.clone()
+                match self.shards.filter(|_| name == Some("mlp")) {
+                    Some(shards) => resuited(present, shards)?,
+                    None => present.spec.clone(),
+                }
             }
             (_, Some(tamsin_worker::LEARNER), _) => {
                 anyhow::bail!("say how to start your learner with --worker")
             }
             (_, name, _) => {
                 let name = name.unwrap_or(tamsin_learn::DEFAULT_LEARNER);
-                tamsin_learn::suited_to(hospitals, tamsin_learn::default_spec(name, seed)?)
+                let spec =
+                    tamsin_learn::suited_to(hospitals, tamsin_learn::default_spec(name, seed)?);
+                let (spec, suited) = tamsin_learn::suited_to_shards(self.shards.unwrap_or(1), spec);
+                slices = Some(suited).filter(|_| name != ModelSpec::BASE_LEARNER);
+                spec
             }
         };
         (spec.seed, spec.features) = (seed, features);
@@ -163,7 +182,7 @@ impl PlanArgs {
         };
         let layout = Layout {
             shards: self.shards.unwrap_or(usual.shards),
-            slices: self.slices.unwrap_or(usual.slices),
+            slices: self.slices.or(slices).unwrap_or(usual.slices),
         };
         let learner = tamsin_worker::learner(&spec, None)?;
         let asked = shapes::Budget {
@@ -183,15 +202,11 @@ impl PlanArgs {
     /// The present weight stays, unless the members are of another learner than it was chosen for.
     fn weighted(&self, spec: &ModelSpec, present: Option<&ModelSpec>) -> Result<ModelSpec> {
         let alike = present.filter(|present| {
-            let code = |spec| {
-                tamsin_worker::Identity::in_spec(spec)
-                    .ok()
-                    .map(|it| it.fingerprint)
-            };
+            let code = |spec| Identity::in_spec(spec).ok().map(|it| it.fingerprint);
             // The settings have the sample's model, which other features change too.
             let has_other_code = self.worker.is_some()
                 && match present.features == spec.features {
-                    true => present.settings != spec.settings,
+                    true => !Identity::in_spec(spec).is_ok_and(|it| it.is_in(present)),
                     false => code(present) != code(spec),
                 };
             present.learner == spec.learner && !has_other_code
@@ -253,6 +268,36 @@ impl PlanArgs {
     }
 }
 
+/// The present `mlp` with the settings that suit so many shards, so that the same flags give the same model
+/// as they would at `init`. If the hospitals have chosen any of those settings, all stay as they are.
+fn resuited(present: &TrainingPlan, shards: u32) -> Result<ModelSpec> {
+    let mut spec = present.spec.clone();
+    let shipped = tamsin_learn::default_spec(&spec.learner, spec.seed)?;
+    let [before, after] = [present.layout.shards, shards].map(|shards| {
+        tamsin_learn::suited_to_shards(shards, shipped.clone())
+            .0
+            .settings
+    });
+    if spec.settings == before {
+        spec.settings = after;
+        return Ok(spec);
+    }
+    let [own, before, after] =
+        [&spec.settings, &before, &after].map(|it| it.parse::<toml::Table>());
+    let (own, before) = (own?, before?);
+    let changes = after?
+        .into_iter()
+        .filter(|(key, value)| before.get(key) != Some(value));
+    let changes = Vec::from_iter(changes);
+    if changes
+        .iter()
+        .all(|(key, _)| own.get(key) == before.get(key))
+    {
+        amend(&mut spec.settings, &changes)?;
+    }
+    Ok(spec)
+}
+
 /// Leaves the text as it is if there is nothing to change, since a model spec is named by it.
 fn amend(settings: &mut String, changes: &[(String, toml::Value)]) -> Result<()> {
     if !changes.is_empty() {
@@ -272,4 +317,43 @@ fn key_and_value(text: &str) -> Result<(String, toml::Value)> {
         key.trim().into(),
         value.parse().unwrap_or_else(|_| value.into()),
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    use super::*;
+
+    #[derive(Parser)]
+    struct Flags {
+        #[command(flatten)]
+        plan: PlanArgs,
+    }
+
+    fn plan(flags: &str, present: Option<TrainingPlan>) -> TrainingPlan {
+        let flags = Flags::parse_from(
+            ["init", "--learner=mlp"]
+                .into_iter()
+                .chain(flags.split(' ')),
+        );
+        flags.plan.plan(present, 4).unwrap()
+    }
+
+    #[test]
+    fn the_same_flags_give_the_same_mlp_whatever_layout_it_had() {
+        for extra in ["--seed=2", "--setting=epochs=30"] {
+            for [first, next] in [[1, 4], [4, 1], [4, 2]] {
+                let [first, next] = [first, next].map(|it| format!("--shards={it} {extra}"));
+                let proposed = plan(&next, Some(plan(&first, None)));
+                assert_eq!(proposed.spec, plan(&next, None).spec);
+            }
+        }
+    }
+
+    #[test]
+    fn a_width_that_the_hospitals_chose_outlasts_a_change_of_layout() {
+        let present = plan("--shards=4 --setting=width=32", None);
+        assert_eq!(plan("--shards=1", Some(present.clone())).spec, present.spec);
+    }
 }

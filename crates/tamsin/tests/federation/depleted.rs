@@ -168,19 +168,21 @@ async fn without_a_base_a_hospital_with_no_member_left_counts_if_it_contributes(
 
 #[tokio::test]
 #[ignore = "needs the Python environment that scripts/test makes"]
-async fn one_hospitals_first_training_stops_nobody_even_if_it_erases_meanwhile() -> Result<()> {
+async fn a_first_training_stops_the_others_only_if_its_hospital_is_not_small() -> Result<()> {
     let flaky = Flaky::new()?;
     let spec = flaky.spec(2).with(["--shards=1", "--slices=1"]);
     let cluster = Cluster::launch(TAMSIN, spec).await?;
-    let (site, stays) = (cluster.site(1), stays(160));
-    load(site, &stays[..80]).await?;
+    let (site, stays) = (cluster.site(1), stays(320));
+    load(site, &stays[..160]).await?;
     cluster.settle().await?;
     std::fs::write(flaky.file("fault"), "start slowly")?;
-    load(cluster.site(2), &stays[80..]).await?;
-    fenced(site, erase(site, &[stays[80].patient.clone()]).await?[0]).await?;
+    load(cluster.site(2), &stays[160..168]).await?;
+    fenced(site, erase(site, &[stays[160].patient.clone()]).await?[0]).await?;
     let prediction = retry(PATIENCE, || site.predict(&stays[0].rows)).await?;
     assert_eq!((prediction.shards_serving, prediction.shards_total), (1, 2));
-    Ok(())
+
+    load(cluster.site(2), &stays[168..]).await?;
+    until_refused_for(site, "site-2").await
 }
 
 #[tokio::test]

@@ -60,6 +60,7 @@ mod warnings;
 mod weights;
 mod whole_stays;
 mod workers;
+mod worth;
 
 /// The binary under test.
 const TAMSIN: &str = env!("CARGO_BIN_EXE_tamsin");

@@ -100,7 +100,8 @@ impl PendingErasures {
         groups.sort_by_cached_key(|(_, changes)| changes.iter().map(slice).min());
         for ((_, is_known), changes) in groups {
             self.last_id += 1;
-            let (pending_id, mut awaiting) = (self.last_id, Vec::from_iter(lineages.leaving()));
+            let (pending_id, mut awaiting) =
+                (self.last_id, Vec::from_iter(lineages.stop_untracked()));
             let count = lineages.contributing().len();
             let (contributing, others) = lineages.active.split_at_mut(count);
             let mut retraining = Vec::new();

@@ -6,6 +6,7 @@ use crate::erasure::purge::PurgeOutcome;
 use crate::job::StagedJob;
 use crate::train::lineage::{Lineage, TaskOutcome};
 use crate::train::lineages::Lineages;
+use crate::train::scoring::Scored;
 use crate::train::trainer::Urgency;
 
 /// Training or disk work, for whoever runs the scheduler to carry out.
@@ -17,10 +18,11 @@ pub struct Finished(pub(super) Box<Outcome>);
 pub(super) enum Outcome {
     Trained(TaskOutcome),
     Purged(PurgeOutcome),
+    Scored(Scored),
 }
 
 impl Scheduler {
-    /// The purge comes first, and then training from the most urgent to the least.
+    /// The purge comes first, then training from the most urgent to the least, and scoring last.
     pub(super) fn hand_out_jobs(&mut self, lineages: &mut Lineages, now: Timestamp) {
         if self.stays.allows_purge()
             && let Some(job) = self.purger.next_job(&mut self.erasures, now)
@@ -37,6 +39,9 @@ impl Scheduler {
         let has_disk_room = self.has_disk_room(lineages);
         let jobs = cluster::share_the_rest(lineages, has_disk_room, now);
         self.next.jobs.extend(jobs.into_iter().map(trained));
+        let scored = |outcome| Finished(Box::new(Outcome::Scored(outcome)));
+        let scoring = lineages.next_scoring(now);
+        self.next.jobs.extend(scoring.map(|job| job.map(scored)));
     }
 
     /// Asks each lineage in turn, beginning after the one that had the last job.

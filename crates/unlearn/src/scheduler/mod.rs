@@ -265,6 +265,7 @@ impl Scheduler {
             .active
             .iter()
             .flat_map(Lineage::alarms)
+            .chain(lineages.scoring.alarms())
             .chain(self.purger.alarms())
             .chain(self.stays.alarms());
         self.next.alarm = alarms
@@ -379,6 +380,10 @@ impl Scheduler {
                     {
                         self.erasures.clear(lineage, pending_id, &replacements);
                     }
+                }
+                Outcome::Scored(scored) => {
+                    let job = lineages.scoring.finish(scored, now);
+                    self.erasures.stop_awaiting(job);
                 }
                 Outcome::Purged(outcome) => {
                     self.next
@@ -502,7 +507,7 @@ impl Scheduler {
         let situation = Situation {
             outlook: self.outlook(lineages),
             purges_wait: self.erasures.awaits_contribution(),
-            has_news: contributing().any(Lineage::has_news),
+            has_news: contributing().any(Lineage::has_news) || lineages.scoring.has_news(),
             is_current: contributing().all(|lineage| lineage.trainer.is_current()),
         };
         let due = self.pacing.due(now, &situation)?;

@@ -22,6 +22,7 @@ mod reprieves;
 mod restart;
 mod retirement;
 mod rig;
+mod scoring;
 mod set_aside;
 mod stays;
 mod stepped;

@@ -5,7 +5,9 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 
 use parking_lot::{Condvar, Mutex};
-use tamsin_learn::{Combiner, Error, Learner, Reversible, Run, Seed, Stop, Tally};
+use tamsin_learn::{
+    Combined, Combiner, Error, Learner, Members, Model, Reversible, Run, Seed, Stop, Tally,
+};
 use tamsin_protocol::{Digest, Layout, ModelSpec, Part, Parts, Pseudonym};
 use tamsin_records::{MEASUREMENT_COUNT, PatientId, Row, Stay};
 
@@ -127,6 +129,9 @@ pub struct Toy {
     /// Every checkpoint, if `keeps_made`.
     pub made: Mutex<Vec<Vec<u8>>>,
     pub keeps_made: AtomicBool,
+    pub may_hold_out: AtomicBool,
+    /// Everyone for whom its models have given a risk.
+    pub judged: Mutex<BTreeSet<Person>>,
     gate: Mutex<Gate>,
     gate_moved: Condvar,
 }
@@ -266,7 +271,50 @@ impl Learner for Toy {
     }
 
     fn combiner(&self) -> Box<dyn Combiner> {
-        unreachable!("engines do not serve")
+        Box::new(Judge {
+            toy: self.this.upgrade().expect("toys are shared"),
+            seen: BTreeSet::new(),
+        })
+    }
+
+    fn may_hold_out(&self) -> bool {
+        self.may_hold_out.load(Ordering::SeqCst)
+    }
+}
+
+/// The toy's combiner and its model. Engines do not serve, so it is asked only for a score.
+struct Judge {
+    toy: Arc<Toy>,
+    seen: BTreeSet<Person>,
+}
+
+impl Combiner for Judge {
+    fn combine(&mut self, members: &Members) -> Combined {
+        let parts = members.own.iter().flat_map(|own| &own.shared);
+        let model = Self {
+            toy: Arc::clone(&self.toy),
+            seen: parts.flat_map(|part| marked(part.bytes())).collect(),
+        };
+        Combined {
+            model: Some(Arc::new(model)),
+            ..Combined::default()
+        }
+    }
+}
+
+impl Model for Judge {
+    fn risk(&self, stay: &[Row]) -> f64 {
+        let person = marked(&term(stay)).next().unwrap();
+        assert!(
+            !self.seen.contains(&person),
+            "it was scored on a patient whom it saw"
+        );
+        self.toy.judged.lock().insert(person);
+        0.5
+    }
+
+    fn risks(&self, stay: &[Row]) -> Vec<f64> {
+        vec![self.risk(stay); stay.len()]
     }
 }
 

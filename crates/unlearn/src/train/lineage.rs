@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use tamsin_learn::{Stop, Tally};
 use tamsin_protocol::{
-    Digest, Keep, Manifest, MemberReport, ModelSpec, Pseudonym, Retirement, ShardHead,
+    Digest, Keep, Manifest, MemberReport, ModelSpec, Pseudonym, Retirement, ShardHead, roughly,
 };
 
 use super::replay::Replay;
 use super::replay_queue::PendingId;
-use super::service::Service;
+use super::scoring::Scoring;
 use super::soundness::{Soundness, Verdict, Verdicts};
 use super::subtract::Subtract;
 use super::trainer::{Before, Change, Made, Outlook, Task, Trainer, Urgency};
@@ -74,7 +74,6 @@ pub(crate) struct Lineage {
     backoffs: BTreeMap<u32, Backoff>,
     /// Shards that have never been trained to the end.
     unfinished: Vec<u32>,
-    service: Service,
     verdicts: Verdicts,
     /// Only while the lineage contributes.
     aggregate: Option<Aggregate>,
@@ -82,6 +81,8 @@ pub(crate) struct Lineage {
     contributed: Vec<ShardHead>,
     /// The patients whose reprieves it was using then.
     pub reprieved: Vec<Pseudonym>,
+    /// How many records its last report stated, if that lacked members. Other sites weigh those by it.
+    stated_records: Option<u64>,
     /// Whether the log has said that the site is too small to hide its patients.
     has_warned: bool,
     /// The patients of [`Self::forget`] of whom something may be left.
@@ -106,7 +107,6 @@ impl Lineage {
             Default::default();
         let mut lineage = Self {
             id,
-            service: Service::new(plan.layout.shards),
             plan,
             keep,
             trainer,
@@ -119,6 +119,7 @@ impl Lineage {
             aggregate,
             contributed,
             reprieved: Vec::new(),
+            stated_records: None,
             has_warned: false,
             forgetting,
         };
@@ -127,47 +128,43 @@ impl Lineage {
             .filter(|&shard| !lineage.has_member(shard))
             .collect();
         lineage
-            .shards()
-            .for_each(|shard| lineage.note_if_whole(shard));
-        lineage
-    }
-
-    /// Finds out which members an earlier process had in service, from what that `contributed`. Its
-    /// pending erasures arrive again, but the patients who are set aside are left out already.
-    pub fn recall_service(&mut self, contributed: &[Arc<Label>]) {
-        let subject = (self.plan.spec.trained(), self.plan.layout);
-        for label in contributed {
-            if (label.spec, label.layout) == subject
-                && label.head.slices == label.layout.slices
-                && !self.serves_all_of(label.shard)
-            {
-                self.service.note_whole(label.shard, !label.seen.is_empty());
-            }
-        }
-        for &pseudonym in &self.resources.store.index.read().set_aside {
-            self.service.note_taken_out(self.shard_of(pseudonym));
-        }
-    }
-
-    fn note_if_whole(&mut self, shard: u32) {
-        if let Some(member) = self.member(shard) {
-            self.service.note_whole(shard, member.ancestry.rows > 0);
-        }
     }
 
     /// What to state of a contribution that this lineage leads, unless it is a base alone.
-    pub fn report(&mut self, manifest: &Manifest) -> Option<MemberReport> {
+    pub fn report(&mut self, manifest: &Manifest, scoring: &mut Scoring) -> Option<MemberReport> {
+        let records = self.records();
+        let in_checkpoint = self.aggregate.as_ref().and_then(|it| it.tally.score());
+        let mut report = MemberReport {
+            slices: manifest.slices,
+            records: roughly(records),
+            score: scoring.state(self.id, in_checkpoint, records),
+            ..MemberReport::default()
+        };
         if self.plan.spec.learner == ModelSpec::BASE_LEARNER {
             return None;
         }
         if !self.resources.contribute && self.plan.learner.blending().shared {
-            return Some(MemberReport {
-                slices: manifest.slices,
-                ..MemberReport::default()
-            });
+            (report.records, report.score) = (0, None);
+            return Some(report);
         }
-        let is_incumbent = |shard| self.trainer.incumbent(shard).is_some();
-        Some(self.service.report(manifest, is_incumbent))
+        for (shard, head) in (0..).zip(&manifest.shards) {
+            if manifest.trimmed.binary_search(&shard).is_err() {
+                report.members_due += 1;
+                report.slices_lacking += manifest.slices - head.slices;
+            }
+        }
+        self.stated_records = (report.slices_lacking > 0).then_some(report.records);
+        Some(report)
+    }
+
+    fn records(&self) -> u64 {
+        self.resources.store.index.read().rows
+    }
+
+    /// The whole members that owe nothing to an erased patient, in order of shard.
+    pub fn clean_members(&self) -> impl Iterator<Item = &Checkpoint> {
+        let heads = self.shards().filter_map(|shard| self.serving(shard));
+        heads.filter(|head| self.is_last(head))
     }
 
     /// Whether it trains these very checkpoints, and keeps the same ones of them.
@@ -205,7 +202,6 @@ impl Lineage {
             return (work, false);
         }
         self.trainer.erase(shard, changes, Some(pending_id));
-        self.service.note_taken_out(shard);
         self.retry_at_once(shard);
         (work, true)
     }
@@ -232,7 +228,6 @@ impl Lineage {
         let shard = self.shard_of(change.pseudonym);
         self.trainer
             .erase(shard, std::slice::from_ref(change), None);
-        self.service.note_taken_out(shard);
         self.retry_at_once(shard);
     }
 
@@ -360,7 +355,6 @@ impl Lineage {
                 }
             }
         }
-        self.note_if_whole(shard);
         if let Some(digest) = self.member(shard).map(Checkpoint::digest) {
             self.verdicts.note(shard, digest, verdict);
             self.unfinished.retain(|&other| other != shard);
@@ -389,9 +383,9 @@ impl Lineage {
         let aggregate = self.aggregate.as_mut().expect("it was just updated");
         aggregate.portion.take_if(|it| it.heads != self.contributed);
         let portion = aggregate.portion.get_or_insert_with(|| {
-            let parts =
-                (aggregate.tally).parts(noise_seed(&self.resources.secret, &self.contributed));
-            Portion::new(self.contributed.clone(), parts, self.resources.contribute)
+            let noise = noise_seed(&self.resources.secret, &self.contributed);
+            let heads = self.contributed.clone();
+            Portion::new(heads, &*aggregate.tally, noise, self.resources.contribute)
         });
         (portion.clone(), labels)
     }
@@ -439,6 +433,7 @@ impl Lineage {
     pub fn has_news(&self) -> bool {
         !self.heads(Admit::All).eq(self.contributed.iter().copied())
             || self.trainer.reprieved() != self.reprieved
+            || (self.stated_records).is_some_and(|it| it != roughly(self.records()))
     }
 
     /// Whether it has contributed, and has members now that it did not have then.

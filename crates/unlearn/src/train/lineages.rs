@@ -12,11 +12,13 @@ use tamsin_learn::Learner;
 use tamsin_protocol::{Contribution, Keep};
 
 use super::lineage::{Admit, Lineage, LineageId};
+use super::scoring::{Scored, Scoring};
 use super::trainer::Outlook;
 use crate::Timestamp;
 use crate::checkpoint::label::Label;
 use crate::checkpoint::store::Recovered;
 use crate::erasure::retirement::RetirementTracker;
+use crate::job::StagedJob;
 use crate::resources::Resources;
 use crate::training_plan::TrainingPlan;
 
@@ -54,6 +56,8 @@ pub(crate) struct Lineages {
     /// No longer wanted, and told to stop. Until their jobs have, those may yet write files.
     leaving: Vec<Lineage>,
     next_id: LineageId,
+    /// Of the members and the base that contribute.
+    pub scoring: Scoring,
     /// Why the last contribution left out each member that it did.
     trimmed: Vec<String>,
 }
@@ -78,6 +82,7 @@ impl Lineages {
             active: Vec::new(),
             leaving: Vec::new(),
             next_id: 0,
+            scoring: Scoring::default(),
             trimmed: Vec::new(),
         };
         lineages.add_missing(&mut recovered);
@@ -106,7 +111,6 @@ impl Lineages {
             }
         }
         lineages.lead_with(0);
-        lineages.active[0].recall_service(contributed);
         lineages.arrange();
         lineages
     }
@@ -182,10 +186,25 @@ impl Lineages {
         lineage.expect("a lineage is kept until its jobs have ended")
     }
 
-    /// Dismissed lineages that are not dropped yet. Whom they saw is no longer tracked, so every
-    /// purge waits.
-    pub fn leaving(&self) -> impl Iterator<Item = LineageId> {
-        self.leaving.iter().map(|lineage| lineage.id)
+    /// Stops the scoring job, and names it with the dismissed lineages that are not dropped yet. Whom
+    /// those have seen is not tracked, so every erasure waits until they are gone.
+    pub fn stop_untracked(&self) -> impl Iterator<Item = LineageId> {
+        self.scoring.stop();
+        let leaving = self.leaving.iter().map(|lineage| lineage.id);
+        leaving.chain(self.scoring.running())
+    }
+
+    /// The job that scores the members in service, if one is due.
+    pub fn next_scoring(&mut self, now: Timestamp) -> Option<StagedJob<Scored>> {
+        let count = self.contributing().len();
+        let [members, base] = &self.active[..count] else {
+            self.scoring.skip();
+            return None;
+        };
+        let id = self.next_id + 1;
+        let job = (self.scoring).next_job(&self.resources, [members, base], id, now)?;
+        self.next_id = id;
+        Some(job)
     }
 
     pub fn leading(&self) -> &Lineage {
@@ -235,7 +254,7 @@ impl Lineages {
         (contribution, self.trimmed) =
             plan.contribution(&self.resources.secret, members, portions.next());
         contribution.reprieved.clone_from(&self.leading().reprieved);
-        contribution.report = self.active[0].report(&contribution.manifest);
+        contribution.report = self.active[0].report(&contribution.manifest, &mut self.scoring);
         contribution
     }
 
@@ -332,6 +351,7 @@ impl Lineages {
 
     pub fn is_idle(&self) -> bool {
         self.leaving.is_empty()
+            && self.scoring.is_idle()
             && self.active.iter().all(Lineage::is_idle)
             && !self.contributing().iter().any(Lineage::has_news)
     }

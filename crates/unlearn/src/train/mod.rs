@@ -4,13 +4,14 @@
 //! contributes. Each has a `trainer` of one of two kinds: `replay` is SISA, which rolls a shard
 //! back to its last clean slice and retrains from there in the order that `replay_queue` gives;
 //! `subtract` takes the patient out of a checkpoint that is a sum. Both give the same bytes.
+//! `scoring` measures what the members add to the base.
 
 mod incumbent;
 pub(crate) mod lineage;
 pub(crate) mod lineages;
 pub(crate) mod replay;
 pub(crate) mod replay_queue;
-mod service;
+pub(crate) mod scoring;
 mod soundness;
 pub(crate) mod subtract;
 pub(crate) mod trainer;

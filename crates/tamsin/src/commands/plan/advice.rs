@@ -49,9 +49,9 @@ pub fn on(plan: &TrainingPlan, network: &Network) -> Result<Vec<String>> {
     lines.push(match time_serving_while_retraining(&plan.spec) {
         None => {
             "Under the strict rule an erasure is fenced and purged at once, but a site refuses \
-              predictions while over a tenth of the members are being retrained. \
-              --serve-while-retraining keeps them in service. A hospital that has measured that they \
-              add under a point can set `min_serving_share = 0` in site.toml."
+              predictions while the members being retrained are worth over a point of AUROC. \
+              --serve-while-retraining keeps them in service. A hospital that would rather answer from \
+              the base can set `min_serving_share = 0` in site.toml."
                 .into()
         }
         Some(duration) => format!(

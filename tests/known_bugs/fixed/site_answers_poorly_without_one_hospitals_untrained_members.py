@@ -1,14 +1,5 @@
-"""Two hospitals serve shared members with `--no-base`, and the first has nearly all the records. While it trains them for the first time, the second answers
-from its own members alone, many points of AUROC below the trained model. The risks have only `partial_model`. So it is after the first has lost its
-checkpoints, and while members that a load has replaced are on their way after an erasure.
-
-It breaks promise 30.
-Cause: `Trained::among` (crates/site/src/extent.rs) excuses one other hospital for all that erasures have not caused, so that it cannot stop everybody.
-Right: the site refuses exactly when the members that it lacks are worth over a point.
-
-With `control`, the second site has `min_serving_share = 0.9`."""
-
-import sys
+"""Two hospitals serve shared members with `--no-base`, and the first has nearly all the records. While it trains them for the first time,
+the second must refuse predictions, or else answer within a point of the trained model (promise 30)."""
 
 import records
 from harness import Cluster, need, run, scratch
@@ -22,11 +13,6 @@ def check() -> str:
         shared=True, extra=f"while len(errors) > 2000 and os.path.exists('{stall}'): time.sleep(0.1)"
     )
     c = Cluster(2, 1, "--worker", worker(code), "--shards", 1, "--slices", 1, "--no-base")
-    if "control" in sys.argv:
-        c.kill("site-2")
-        settings = c.dir / "site-2/site.toml"
-        settings.write_text("min_serving_share = 0.9\n" + settings.read_text())
-        c.start("site-2")
     people = records.People(c.sites, 100_000)
     held_out = records.People(list("abcde"), 400_000).table("e")
 

@@ -1,0 +1,185 @@
+//! What members add to the base, and so what a site loses while it lacks some of them.
+//!
+//! Each hospital puts its own members to a [`Trial`], and states the [`Score`]. From all the scores a
+//! site works out the [`Worth`] of the members, and refuses predictions while those that it lacks are
+//! worth over [`POINTS_ALLOWED`]. No risk depends on those statements, which may be of members that an
+//! erasure has taken out. Only a score that a [`Scorecard`] has put into a checkpoint can choose a weight.
+//!
+//! All figures are points of AUROC.
+//! journal/what-members-are-worth.md has the measurements behind the constants.
+
+mod gains;
+mod scored;
+#[cfg(test)]
+mod tests;
+mod trial;
+
+use tamsin_protocol::Score;
+
+use self::gains::{Gains, MANY_HOSPITALS, Purpose};
+pub use self::scored::Scorecard;
+pub(crate) use self::scored::ScoredTally;
+pub use self::trial::{PATIENTS_SCORED_MAX, TOO_FEW_PATIENTS, Trial, is_held_out};
+use crate::blend::Blending;
+use crate::consensus;
+
+/// The most that an answer may lose for want of members.
+pub const POINTS_ALLOWED: f64 = 1.0;
+
+/// What members count for if nobody has measured them. It is about the most that we have seen any add,
+/// and it lets a site do without a tenth of them.
+const UNMEASURED_POINTS: f64 = 10.0;
+
+/// The weights that scores can earn, the better first. The first is for [`MANY_HOSPITALS`] only: the vote
+/// of so many members is steadier than any one of them, and those that missed a pattern dilute it.
+const PROVEN_WEIGHTS: [f64; 3] = [0.75, 0.5, 0.25];
+
+/// A hospital's own base is weaker than the one that it serves, which flatters its members. So a gain proves
+/// nothing unless it exceeds this divided by the hospital's records: a point at 100,000, and five at 20,000.
+const FLATTERY: f64 = 100_000.0;
+
+/// Fewer members also vote less steadily. That costs this part of their gain, times the share lacking.
+const THINNING: f64 = 0.1;
+
+/// Exactly a tenth of unmeasured members may be lacking, however the sum of their shares is rounded.
+const ROUNDING: f64 = 1e-9;
+
+/// One reachable hospital's members, as a site sees them.
+#[derive(Clone, Copy, Debug)]
+pub struct Hospital {
+    /// Whether it is the site's own.
+    pub is_own: bool,
+    /// How many records it says that it has.
+    pub records: u64,
+    /// How many members it should have.
+    pub members: u32,
+    /// The share of them that the site lacks, from 0 to 1.
+    pub lacking: f64,
+    /// The part of that share which is trained, but has stopped arriving.
+    pub stalled: f64,
+    /// Its last score.
+    pub score: Option<Score>,
+}
+
+/// What the members are worth to one site.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Worth {
+    /// What all of them add to the base by the hospitals' scores. Nothing if those show too little.
+    pub measured: Option<f64>,
+    /// The most that they may add: the upper end of that interval, with the unmeasured members counted in.
+    pub at_most: f64,
+    /// The most that those which the site lacks may add.
+    pub lacking: f64,
+    /// The share that it lacks, by their records.
+    pub share_lacking: f64,
+}
+
+impl Worth {
+    /// By these hospitals' word. `blending` is the learner's, and `has_base` says whether the members
+    /// are served over one. Without a base nothing is measured.
+    pub fn of(hospitals: &[Hospital], blending: Blending, has_base: bool) -> Self {
+        let weights = weights(hospitals);
+        let weighted = || std::iter::zip(weights.iter().copied(), hospitals);
+        // Other hospitals' members that stay at home are not served here, but their scores still tell.
+        let served = || weighted().filter(|(_, it)| blending.shared || it.is_own);
+        let mean_of = |value: fn(&Hospital) -> f64| mean(served().map(|(w, it)| (w, value(it))));
+        let share_lacking = mean_of(|it| it.lacking);
+        // A hospital whose members do not get through is almost unreachable, and must not stop the others
+        // on a mere suspicion. That holds for one hospital, and for no more than half of the members.
+        let total: f64 = served().map(|(weight, _)| weight).sum();
+        let stalled = served().map(|(weight, it)| weight * it.stalled / total);
+        let awaited = share_lacking - stalled.filter(|&it| it <= 0.5).fold(0.0, f64::max);
+        let scores = hospitals.iter().filter_map(|it| it.score);
+        let gains = Gains::pooled(scores, Purpose::Refusal).filter(|_| has_base);
+        let Some(gains) = gains else {
+            return Self {
+                measured: None,
+                at_most: UNMEASURED_POINTS,
+                lacking: UNMEASURED_POINTS * awaited,
+                share_lacking,
+            };
+        };
+
+        let share_if = |kept: fn(&Hospital) -> f64| {
+            let in_service = hospitals.iter().filter(|it| kept(it) > 0.0);
+            let blending = weighed(blending, in_service.filter_map(|it| it.score));
+            let standing =
+                |it: &Hospital| blending.standing(it.records / u64::from(it.members.max(1)));
+            let standing = mean(served().map(|(_, it)| (1.0, standing(it) * kept(it))));
+            (blending.weight * standing).min(blending.share_max)
+        };
+        let whole = share_if(|_| 1.0);
+        // Each hospital counts alike in the members' share, but by its records in their vote. And if only
+        // some have found a pattern, the gain goes when theirs do.
+        let own_gain = |it: &Hospital| it.score.map_or(0.0, |score| gains.of_one(score, whole));
+        let gain_lacking = mean(served().map(|(w, it)| (w * own_gain(it).max(0.0), it.lacking)));
+        let kept = 1.0 - share_lacking.max(gain_lacking);
+        let now = share_if(|it| 1.0 - it.lacking).min(whole * kept);
+        let loss = |gain: &dyn Fn(f64) -> f64| {
+            let thinned = gain(now) - THINNING * share_lacking * gain(now).abs();
+            (gain(whole) - thinned).max(0.0)
+        };
+        let upper_end = |share| gains.upper_end(share, blending.shared);
+        let unmeasured = mean(weighted().map(|(w, it)| (w, f64::from(it.score.is_none()))));
+        let in_all = |measured: f64, share: f64| {
+            (1.0 - unmeasured) * measured + unmeasured * UNMEASURED_POINTS * share
+        };
+        let mut worth = Self {
+            measured: Some(gains.estimate(whole)),
+            at_most: in_all(upper_end(whole), 1.0),
+            lacking: in_all(loss(&upper_end), awaited),
+            share_lacking,
+        };
+        // Members that stay at home may have found what only this hospital's patients show. The mean
+        // would hide that, so it never counts for less than the hospital's own score has proved.
+        let own = hospitals.iter().find(|it| it.is_own && !blending.shared);
+        if let Some(own) = own.and_then(|own| Gains::pooled(own.score, Purpose::Refusal)) {
+            let lower_end = |share| own.lower_end(share);
+            worth.at_most = worth.at_most.max(lower_end(whole));
+            worth.lacking = worth.lacking.max(loss(&lower_end));
+        }
+        worth
+    }
+
+    /// Whether the site may answer with the members that it has.
+    pub fn allows_answers(&self) -> bool {
+        self.lacking <= POINTS_ALLOWED + ROUNDING
+    }
+}
+
+/// How much each hospital counts: as in the members' vote, where no other can claim to be too large.
+fn weights(hospitals: &[Hospital]) -> Vec<f64> {
+    let records = |it: &Hospital| it.records as f64;
+    let mut others = Vec::from_iter(hospitals.iter().filter(|it| !it.is_own).map(records));
+    consensus::cap(
+        hospitals.iter().find(|it| it.is_own).map(records),
+        &mut others,
+    );
+    let mut others = others.into_iter();
+    let weight = |it: &Hospital| (!it.is_own).then(|| others.next()).flatten();
+    let capped = Vec::from_iter(hospitals.iter().map(weight));
+    let or_own = |(capped, it): (Option<f64>, _)| capped.unwrap_or(records(it));
+    std::iter::zip(capped, hospitals).map(or_own).collect()
+}
+
+/// The rule for members under `--weight auto`, given the scores that came with them.
+/// They get a large share only if they have proved that they gain by it.
+pub fn weighed(usual: Blending, scores: impl IntoIterator<Item = Score>) -> Blending {
+    let mut scores = scores.into_iter().peekable();
+    if !usual.heeds_scores || scores.peek().is_none() {
+        return usual;
+    }
+    let proven = Gains::pooled(scores, Purpose::Weight).and_then(|gains| {
+        let is_proven = |&share: &f64| gains.lower_end(share) * gains.records > FLATTERY;
+        let too_large = usize::from(gains.hospitals < MANY_HOSPITALS);
+        PROVEN_WEIGHTS.into_iter().skip(too_large).find(is_proven)
+    });
+    proven.map_or(Blending::UNPROVEN, |weight| usual.chosen(weight))
+}
+
+/// The mean of some weighted values, or zero if they have no weight.
+fn mean(weighted: impl Iterator<Item = (f64, f64)>) -> f64 {
+    let add = |(sum, total), (weight, value)| (sum + weight * value, total + weight);
+    let (sum, total): (f64, f64) = weighted.fold((0.0, 0.0), add);
+    if total > 0.0 { sum / total } else { 0.0 }
+}

@@ -1,0 +1,97 @@
+//! A member that is scored as it is trained, and has its score in its last checkpoint.
+//!
+//! Such a score is as exact as the member. An audit repeats it, and an erasure takes it out of service
+//! with the member. So unlike a hospital's last score, it may choose the members' weight.
+
+use std::sync::Arc;
+
+use tamsin_protocol::{Parts, Score};
+use tamsin_records::Row;
+
+use super::{PATIENTS_SCORED_MAX, Trial};
+use crate::{Error, Learner, Seed, Stop, Tally};
+
+/// Begins a checkpoint that has a score before the member's own bytes.
+const FORMAT: &[u8; 4] = b"scr1";
+
+/// What a run keeps in order to score its member: the patients who are held out, and a base of the rest.
+pub struct Scorecard {
+    learner: Arc<dyn Learner>,
+    base: Arc<dyn Learner>,
+    base_state: Result<Vec<u8>, Error>,
+    records: u64,
+    held_out: Vec<Vec<Vec<Row>>>,
+}
+
+impl Scorecard {
+    /// Nothing unless the learner's members [are scored so](Learner::scores_its_member).
+    pub fn of(learner: &Arc<dyn Learner>) -> Option<Self> {
+        let base = learner.base().filter(|_| learner.scores_its_member())?;
+        Some(Self {
+            learner: Arc::clone(learner),
+            base_state: base.start(Seed::default()),
+            base,
+            records: 0,
+            held_out: Vec::new(),
+        })
+    }
+
+    /// Takes in a slice: the stays that the member learns from, and those of each patient who is held out.
+    pub fn read(&mut self, learned: &[Vec<Row>], held_out: Vec<Vec<Vec<Row>>>) {
+        let stays = held_out.iter().flatten().chain(learned);
+        self.records += stays.map(|stay| stay.len() as u64).sum::<u64>();
+        let learned = Vec::from_iter(learned.iter().map(Vec::as_slice));
+        let state = std::mem::replace(&mut self.base_state, Ok(Vec::new()));
+        self.base_state = state.and_then(|it| self.base.train(it, &learned, Seed::default()));
+        self.held_out.extend(held_out);
+        self.held_out.truncate(PATIENTS_SCORED_MAX);
+    }
+
+    /// The member's last checkpoint, with its score.
+    pub fn complete(&self, member: &[u8], stop: &Stop) -> Result<Vec<u8>, Error> {
+        let base = self.base_state.as_deref().map_err(Error::clone)?;
+        let mut trial = Trial::new(&*self.learner, self.held_out.len());
+        if !self.held_out.is_empty() {
+            trial.judge_by(&*self.learner, [(0, base)], [(0, member)])?;
+        }
+        for stays in &self.held_out {
+            stop.check()?;
+            trial.add(stays);
+        }
+        Ok([FORMAT, &trial.score(self.records).to_bytes()[..], member].concat())
+    }
+}
+
+/// The score in a checkpoint if it has one, and the member's own bytes.
+fn split(checkpoint: &[u8]) -> (Option<Score>, &[u8]) {
+    let scored = checkpoint.strip_prefix(FORMAT).and_then(Score::take_from);
+    scored.map_or((None, checkpoint), |(score, member)| (Some(score), member))
+}
+
+/// The members' tally, for checkpoints that may have a score. Only a hospital's single shard has one.
+pub(crate) struct ScoredTally {
+    pub members: Box<dyn Tally>,
+    pub score: Option<Score>,
+}
+
+impl Tally for ScoredTally {
+    fn insert(&mut self, shard: u32, checkpoint: &[u8]) -> Result<(), Error> {
+        let (score, member) = split(checkpoint);
+        self.members.insert(shard, member)?;
+        self.score = score;
+        Ok(())
+    }
+
+    fn remove(&mut self, shard: u32, checkpoint: &[u8]) -> Result<(), Error> {
+        self.score = None;
+        self.members.remove(shard, split(checkpoint).1)
+    }
+
+    fn parts(&self, noise: Seed) -> Parts {
+        self.members.parts(noise)
+    }
+
+    fn score(&self) -> Option<Score> {
+        self.score
+    }
+}
