@@ -1,5 +1,7 @@
 # A later stranger who is listed before a merge with an assumed time is erased
 
+**Fixed** by [the three rules of identity](three-rules-of-identity.md).
+
 **Found by.** An independent test of the last fixes, at ae2e57ef.
 
 **How it showed.** His chart was dated after the merge's assumed time, but came first in their request.
@@ -8,4 +10,4 @@
 
 **What was weighed.** Letting a later time outweigh that order would doubt each contradicting duplicate that its merge has touched a moment later. It has not been tried.
 
-**The test.** [Its script](../tests/known_bugs/drafts/later_stranger_listed_before_a_merge_with_an_assumed_time_is_erased.py) is an expected failure.
+**The test.** [Its script](../tests/known_bugs/fixed/later_stranger_listed_before_a_merge_with_an_assumed_time_is_erased.py) is an expected failure.

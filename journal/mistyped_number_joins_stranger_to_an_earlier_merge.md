@@ -1,5 +1,7 @@
 # A mistyped number joined a stranger to an earlier merge
 
+**Fixed** by [the three rules of identity](three-rules-of-identity.md).
+
 **Who found it.** An independent test of the rules for drafts.
 
 **How it showed.** A woman's chart named a merged duplicate by her national number. A year later a clerk of the same hospital typed that number on a man's chart. His erasure took her too.
@@ -15,6 +17,6 @@ Now the leader takes a call's undated merges after its other charts, and `tamsin
 
 **What it costs.** A true duplicate with another date of birth needs an officer if it is first sent after its survivor and no times excuse that. The erasure stays open meanwhile. Undated charts that an earlier release took keep the order that they had in their export.
 
-**What is left.** If the stranger's chart has the number before the merge is first sent, or in the same export, it is joined. The charts of a true merge are the same, byte for byte, and promise 37 demands that it is followed. [A script](../tests/known_bugs/drafts/merge_by_a_number_takes_a_stranger_who_had_it_first.py) shows this.
+**What is left.** If the stranger's chart has the number before the merge is first sent, or in the same export, it is joined. The charts of a true merge are the same, byte for byte, and promise 37 demands that it is followed. [A script](../tests/known_bugs/fixed/merge_by_a_number_takes_a_stranger_who_had_it_first.py) shows this.
 
 **The tests.** `strangers::a_merge_by_a_copied_number_joins_no_contradicting_chart_that_gets_it_later` and the two after it, in `crates/protocol/tests/leader`. Those two were run only with the fix. The script's control is the undated case on real processes, and was seen to fail without it.

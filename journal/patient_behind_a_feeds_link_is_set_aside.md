@@ -1,5 +1,7 @@
 # A patient whom no review listed was left out of the model
 
+**Fixed** by [the three rules of identity](three-rules-of-identity.md).
+
 **Who found it.** An independent test of the first fixes for drafts left it as a lead.
 
 **How it showed.** A `load` token linked its chart to a number under which another hospital had records, and to an erased patient. Approving that draft would have erased only the chart, yet the other hospital's records were set aside too.

@@ -1,5 +1,7 @@
 # The records of a mistyped number's true owner were dropped
 
+**Fixed** by [the three rules of identity](three-rules-of-identity.md).
+
 **Who found it.** Our own documents admitted it, and a review of our limits showed it on real processes.
 
 **How it showed.** A woman's chart had a man's national number by mistake, and the number was erased with her. His later records under it got 200, and were dropped as suppressed.

@@ -189,7 +189,8 @@ def test_the_addendum_of_a_linked_id_is_listed_once_that_id_is_asked_for(
     net.persist("site-2", "/v1/links", json={"links": [["first", "second"]]})
     net.erase("site-2", ["first"], wait="complete")
     net.kill("site-4")
-    net.persist("site-2", "/v1/links", json={"links": [["second", "third"]]})
+    (draft,) = net.persist("site-2", "/v1/links", json={"links": [["second", "third"]]})["drafts"]
+    net.persist("site-2", f"/v1/drafts/{draft}/approve", json={})
     (second,) = net.erase("site-1", ["second"])
     assert second in [each["id"] for each in net.persist("site-1", "/v1/addenda")["erasures"]]
     net.start("site-4")

@@ -26,6 +26,7 @@ def test_no_second_decision_reaches_the_draft_that_an_approval_leaves(
     federation: Callable[..., Federation],
 ) -> None:
     net = federation(2).start()
+    net.load("site-1", ["bob"])
     net.erase("site-1", ["number"])
     charts = {"charts": [{"id": "anna", "numbers": ["number"], "former": ["bob"]}]}
     [hers] = net.persist("site-1", "/v1/charts", json=charts, headers=caller(net, "feed", "load"))["drafts"]

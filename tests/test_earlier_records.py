@@ -287,6 +287,9 @@ def test_a_removed_hospital_is_unsure_only_while_it_holds_unexplained_patients(u
 def test_a_link_from_before_the_upgrade_leaves_a_hospital_unsure(upgrade: Upgrade) -> None:
     net = upgrade("6881317d-linked-numbers")
     assert unsure_sites(net, "900001") == ["site-1"]
+    # That release did not record whether the link was a feed's, so its other end waits in a draft.
+    for draft in net.persist("site-1", "/v1/drafts?review=true")["drafts"]:
+        net.persist("site-1", f"/v1/drafts/{draft['id']}/approve?review={draft['review']}", json={})
     send(net, rows("412345", [1]) + rows("412346", [1]) + rows("500001", [1]))
     eventually(lambda: status(net)["records"] == 1)
     assert unsure_sites(net, "500001") == []

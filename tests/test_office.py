@@ -154,7 +154,8 @@ def test_the_python_client_waits_for_a_linked_identifier_that_is_still_being_era
     site = tamsin.Client.from_cluster(net.folder)
     [erasure] = site.erase(["first"])
     net.kill("site-2")
-    assert site.link([["first", "late"]]).erasures
+    (draft,) = site.link([["first", "late"]]).drafts
+    net.persist("site-1", f"/v1/drafts/{draft}/approve", json={})
     with pytest.raises(TimeoutError):
         site.wait([erasure.id], timeout=0)
 

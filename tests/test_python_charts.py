@@ -17,7 +17,7 @@ def test_charts_are_compared_and_rows_are_counted_across_requests(
     changed = datetime(2020, 1, 1, tzinfo=UTC)
     hers = tamsin.Chart("her-first", ["n1", "n2"], birth_date=date(1950, 3, 4), updated_at=changed)
     assert first.assert_charts([hers]) == tamsin.Charted([], [], [], [], [])
-    first.erase([hers.id])
+    first.erase(["n1"])
 
     second.withdraw_links([["parted", "n3"]])
     monkeypatch.setattr(tamsin.client, "_MAX_IDS", 4)

@@ -108,22 +108,3 @@ def test_an_index_that_fits_one_request_is_linked_whole_or_not_at_all(
     assert "line 6001" in refusal("link", net.folder / "site-1", file)
     (first,) = net.persist("site-1", "/v1/erasures/preview", json={"patient_ids": ["a-1"]})["patients"]
     assert first["identifiers"] == 1
-
-
-def test_a_load_stores_nothing_if_one_id_is_an_erased_patients_unclaimed_number(
-    federation: Make, tmp_path: Path
-) -> None:
-    net, number = federation(1, "--ids", "local").start(), "national|4010232137"
-    site, file = net.folder / "site-1", tmp_path / "icu.csv"
-    tamsin("systems", "declare", site, "national")
-    net.persist("site-1", "/v1/charts", json={"charts": [{"id": "anna", "numbers": [number]}]})
-    net.erase("site-1", ["anna"], wait="complete")
-    # The command begins a second request at the first date.
-    rows = f"P1,e,1,80,0,\n{number},e,1,80,0,2026-01-01\nP2,e,1,80,0,2026-01-02\n"
-    file.write_text(f"patient_id,encounter_id,hour,HR,SepsisLabel,admission_date\n{rows}")
-    said = refusal("load", site, file)
-    assert net.persist("site-1", "/v1/status")["records"] == 0
-    assert "patient 2 in the files" in said
-    net.erase("site-1", [number], wait="complete")
-    tamsin("load", site, file)
-    assert net.persist("site-1", "/v1/status")["records"] == 2

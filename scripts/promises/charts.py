@@ -50,7 +50,9 @@ class ChartStories(PersonStories):
         t0 = self.note("chart-history", shape=shape)["t0"]
         is_sent = all(self.send_chart(rng, chart)["status"] == 200 for chart in charts)
         fates = {other: fate if is_sent else "erase or " + SPARED}
-        self.note("shared-number", t0=t0, shape=shape, patient=patient, fates=fates, is_loaded=is_sent)
+        # A number that only charts carry is never erased and has no draft. One that an index has linked waits with the other chart.
+        linked = {number: "draft"} if any("linked_to" in chart for chart in charts) else {}
+        self.note("shared-number", t0=t0, shape=shape, patient=patient, fates=fates | linked, is_loaded=is_sent)
         self.erase_in_turn(rng, who, patient, fates, is_sent)
 
     def story_strangers_draft(self, rng: random.Random, who: str) -> None:
@@ -59,7 +61,7 @@ class ChartStories(PersonStories):
         (patient, stranger), number = self.new_charts(rng, *sites)
         t0 = self.note("chart-history", shape="a stranger's draft")["t0"]
         is_sent = all(self.send_chart(rng, {"id": id, "numbers": [number]} | traits)["status"] == 200 for id, traits in [(patient, HERS), (stranger, HIS)])
-        self.note("shared-number", t0=t0, shape="a stranger's draft", patient=patient, fates={stranger: SPARED, number: "erase or draft"}, is_loaded=is_sent)
+        self.note("shared-number", t0=t0, shape="a stranger's draft", patient=patient, fates={stranger: SPARED}, is_loaded=is_sent)
         self.erase(rng, who, [patient])
 
     def story_decided_twice(self, rng: random.Random, who: str) -> None:

@@ -12,7 +12,7 @@ SYSTEMS = [(SITES[0], "national"), *((SITES[0], name, "--same-as", "national") f
            *((site, name, "--same-as", site) for site, name in NUMBERS.items())]
 SHAPES = {  # whether the two are one person
     "merged": True, "merged-by-identifier": True, "merged-by-search": True,
-    "strangers": False, "another-server": False, "two-names": False, "mothers-number": False, "no-uri": False}
+    "merged-by-national-number": False, "strangers": False, "another-server": False, "two-names": False, "mothers-number": False, "no-uri": False}
 
 
 def exports(shape, a, b):
@@ -23,8 +23,9 @@ def exports(shape, a, b):
     link = lambda kind, **other: {"link": [{"type": kind, "other": other}]}
     first, second = {
         "merged": (link("replaced-by", reference=f"Patient/{other}"), {}),
-        "merged-by-identifier": (link("replaced-by", type="Patient", identifier={"system": NATIONAL_URL, "value": number}), has(NATIONAL_URL)),
-        "merged-by-search": (link("replaced-by", reference=f"Patient?identifier={NATIONAL_URL}|{number}"), has(NATIONAL_URL)),
+        "merged-by-identifier": (link("replaced-by", type="Patient", identifier={"system": NUMBERS[site], "value": number}), has(NUMBERS[site])),
+        "merged-by-search": (link("replaced-by", reference=f"Patient?identifier={NUMBERS[site]}|{number}"), has(NUMBERS[site])),
+        "merged-by-national-number": (link("replaced-by", type="Patient", identifier={"system": NATIONAL_URL, "value": number}), has(NATIONAL_URL)),
         "strangers": (has(NATIONAL_URL), has(NATIONAL_URL)),
         "another-server": (link("replaces", reference=f"https://legacy.example/fhir/Patient/{other}"), {}),
         "two-names": (has(NATIONAL_URL), has(NATIONAL_OID)),

@@ -146,11 +146,11 @@ class History:
         self.asked_for = Earliest(self.may)  # by name or in an approval, whereas `may` goes on to follow links
         for e in self.by_op["cancel"]:
             self.cancelling.note(e["draft"], e["t0"])
-        self.sent, self.linked, self.withdrawing, self.withdrawn, senders = Earliest(), Earliest(), Earliest(), Earliest(), defaultdict(set)
+        self.sent, self.linked, self.withdrawing, self.withdrawn = Earliest(), Earliest(), Earliest(), Earliest()
         for e in self.by_op["link"] + self.by_op["withdraw"]:
             tried, done = (self.sent, self.linked) if e["op"] == "link" else (self.withdrawing, self.withdrawn)
             for pair in (tuple(e["links"][0]), tuple(reversed(e["links"][0]))):
-                tried.note(pair, e["t0"]), senders[pair].add(e["who"])
+                tried.note(pair, e["t0"])
                 done.note(pair, e["t1"] if e["status"] == 200 and not e["got"].get("withdrawn") else NEVER)
         unsure = {frozenset(e["links"][0]) for e in self.by_op["withdraw"] if e["status"] in UNSURE}  # which may yet arrive
         for e in self.by_op["restore"]:  # Clients restore a link only after its withdrawal, and never withdraw it again.
@@ -160,11 +160,11 @@ class History:
                     self.linked[pair] = e["t1"]
         for e in self.by_op["import"]:  # An export that is loaded links what it says is one person. One that is refused may have.
             for pair in permutations(e["same_person"], 2):
-                self.sent.note(pair, e["t0"]), self.linked.note(pair, e["t1"] if e["exit"] == 0 else NEVER), senders[pair].add("admin")
+                self.sent.note(pair, e["t0"]), self.linked.note(pair, e["t1"] if e["exit"] == 0 else NEVER)
         for e in self.by_op["shared-number"]:  # Charts of two hospitals that agree are linked by their number.
             for chart, fate in e["fates"].items():
                 for pair in permutations([e["patient"], chart]) if "erase" in fate else []:
-                    self.sent.note(pair, e["t0"]), self.linked.note(pair, e["t1"] if e["is_loaded"] and fate == "erase" else NEVER), senders[pair].add("admin")
+                    self.sent.note(pair, e["t0"]), self.linked.note(pair, e["t1"] if e["is_loaded"] and fate == "erase" else NEVER)
         self.person = {p: {p} for p in self.id}  # the identifiers that surely share an erasure
         self.kin = {p: {p} for p in self.id}  # and those that possibly do
         self.origin = Earliest(self.may)  # the first moment at which anyone of the person may have been asked for
@@ -172,7 +172,7 @@ class History:
         for _ in range(4):  # the longest chain of links
             for (a, b), sent in self.sent.items():
                 self.kin[a] |= self.kin[b]
-                if self.may[a] < self.withdrawn[a, b] and (sent < self.must[a] or senders[a, b] != {"feed"}):
+                if self.may[a] < self.withdrawn[a, b] and sent < self.must[a]:  # Whoever sends a late link, only an approval erases its other end.
                     self.may.note(b, max(self.may[a], sent))
                 if self.linked[a, b] < self.origin[a] <= self.origin[b] and self.origin[a] < NEVER == self.withdrawing[a, b]:
                     self.origin.note(b, self.origin[a]), self.must.note(b, self.must[a])

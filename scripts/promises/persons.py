@@ -15,8 +15,8 @@ CARRIERS = {
     "only the year": [(1, ("female", "1960"), "erase")],
     "mistyped": [(1, ANOTHERS, "draft")],
     "twins": [(0, HERS, "draft")],
-    "mistyped at her other hospital": [(1, HERS, "erase or draft"), (1, ANOTHERS, "draft")],
-    "mistyped at a third hospital": [(1, HERS, "erase or draft"), (2, ANOTHERS, "draft")]}
+    "mistyped at her other hospital": [(1, HERS, "draft"), (1, ANOTHERS, "draft")],
+    "mistyped at a third hospital": [(1, HERS, "draft"), (2, ANOTHERS, "draft")]}
 
 
 class PersonStories(Scenes):
@@ -46,6 +46,8 @@ class PersonStories(Scenes):
         self.asked += charts
         t0, number = now(), f"8{self.serials[patient]:08}"
         loaded = together(*(lambda site=site: self.import_charts(site, exports[site], number) for site in exports))
+        if not all(loaded):  # The chart that contests the number may be missing.
+            fates |= {chart: "erase or draft" for chart, (place, traits, _) in zip(fates, CARRIERS[shape]) if place and traits != ANOTHERS}
         self.note("shared-number", t0=t0, shape=shape, patient=patient, fates=fates, is_loaded=all(loaded))
         self.erase_in_turn(rng, who, patient, fates, all(loaded))
 

@@ -41,6 +41,12 @@ impl Review {
         Ok(Self::from_previews(asked, &previews))
     }
 
+    /// The same for approving the links' drafts in which they wait.
+    pub async fn of_approval(app: &App, waiting: Vec<Pseudonym>) -> Result<Self> {
+        let previews = app.site.preview_approvals(&waiting).await?;
+        Ok(Self::from_previews(waiting, &previews))
+    }
+
     pub fn from_previews(asked: Vec<Pseudonym>, previews: &[Preview]) -> Self {
         let linked = previews.iter().map(|preview| preview.linked.clone());
         let linked = Some(linked.collect());

@@ -68,7 +68,9 @@ impl Question {
     /// How many patients it names, if it is a lookup or a preview, and else zero.
     pub(crate) fn patients_named(&self) -> usize {
         match &self.query {
-            Query::Erasures { pseudonyms, .. } | Query::Preview(pseudonyms) => pseudonyms.len(),
+            Query::Erasures { pseudonyms, .. }
+            | Query::Preview(pseudonyms)
+            | Query::PreviewApprovals(pseudonyms) => pseudonyms.len(),
             _ => 0,
         }
     }
@@ -83,6 +85,9 @@ impl Question {
                 state.previews(pseudonyms),
                 state.erasures().unknown_rosters().iter().copied().collect(),
             ),
+            Query::PreviewApprovals(waiting) => {
+                Answer::Preview(state.previews_of_approvals(waiting), Vec::new())
+            }
             _ => unreachable!("no other query names patients"),
         }
     }
@@ -98,7 +103,9 @@ impl Question {
         let overview = || rules.overview(clock::now(), clock::wall_ms());
         let drafts = |links| Some(Answer::Drafts(state.dated(links, clock::wall_ms())));
         let answer = match &self.query {
-            Query::Erasures { .. } | Query::Preview(_) => Ok(Some(self.look_patients_up(state))),
+            Query::Erasures { .. } | Query::Preview(_) | Query::PreviewApprovals(_) => {
+                Ok(Some(self.look_patients_up(state)))
+            }
             &Query::LinksOfDraft(id) | &Query::Drafts(Some(id)) if state.is_draft_id_reused(id) => {
                 let reason = "this draft is getting a new id; list the drafts again";
                 return Reply::Unavailable(reason.into());

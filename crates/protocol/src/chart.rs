@@ -26,12 +26,6 @@ impl Traits {
         Tag(std::array::from_fn(|at| chart.0[at]))
     }
 
-    /// Marks these traits of `chart` as perhaps another patient's. The mark takes the place of the order of birth.
-    pub(crate) fn in_doubt(self, chart: Pseudonym) -> Self {
-        let [sex, year, month, day, _birth_order] = self.0;
-        Self([sex, year, month, day, Some(Self::disputed(chart))])
-    }
-
     /// Whether both charts state some trait, and state it differently.
     pub(crate) fn contradict(self, other: Self) -> bool {
         let mut both = std::iter::zip(self.0, other.0).filter_map(|(one, other)| one.zip(other));
@@ -153,15 +147,6 @@ pub struct Evidence {
     pub is_local: bool,
     /// See [`LinkChange::is_limited`](crate::LinkChange::is_limited).
     pub is_limited: bool,
-    /// With the chart's own id, the [time](Assertion::updated_s) of its last version. With a copied number,
-    /// that of the version which brought it, unless an earlier release took that version, or a merge by
-    /// that number was ever undone.
+    /// With the chart's own id, the [time](Assertion::updated_s) of its last version.
     pub updated_s: Option<u32>,
-}
-
-impl Evidence {
-    /// The time of a copied number by which its chart was merged and then unmerged. Anybody may have got
-    /// the number between two merges, so the time of the second cannot show that a chart had it first.
-    /// Nor can a merge's assumed time, which may be much too late.
-    pub(crate) const UNKNOWN_S: u32 = u32::MAX;
 }

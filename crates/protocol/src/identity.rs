@@ -3,12 +3,14 @@
 //! Hospitals number their own patients, so a person is a set of identifiers joined by links, as in
 //! a master patient index or FHIR's `Patient.link`. The ledger has only their pseudonyms.
 //!
-//! Two rules decide whom a request erases:
+//! Three rules decide whom a request erases, so that nobody is erased on a guess:
 //!
-//! 1. An erasure follows the links that [precede](PatientLink::is_followed_at) it. If somebody
-//!    reviewed the request, it follows them only to the identifiers that were shown.
-//! 2. Any link that is left between an erased identifier and one that is not erased is a *draft*,
-//!    which a person approves or cancels.
+//! 1. Only stated identity joins: the links of an index or an officer, and a hospital's word on its own ids.
+//!    An erasure follows those that [precede](PatientLink::is_followed_at) it. If somebody reviewed the
+//!    request, it follows them only to the identifiers that were shown.
+//! 2. A shared number reaches one hop, and only if its carriers agree.
+//! 3. All else is a *draft*, which a person approves or cancels. A number that only a chart carries, and that
+//!    nobody requested, is never erased.
 
 use std::collections::BTreeSet;
 
@@ -79,6 +81,12 @@ impl ListMark {
         late: false,
     };
 
+    /// The mark of a hub's word that two charts agree, which belongs to no sender's list either.
+    pub const MATCH: Self = Self {
+        hash: *b"same",
+        late: false,
+    };
+
     /// The [`hash`](Self::hash) of a list of these pseudonyms, whatever their order and repeats.
     pub fn hash_of(list: impl Iterator<Item = Pseudonym>) -> [u8; 4] {
         let sorted = BTreeSet::from_iter(list);
@@ -112,6 +120,8 @@ pub enum LinkState {
     /// A hub asks whether two charts that share a number are one person, since one of them is erased.
     /// The word is always [late](PatientLink::late), and stands until its own draft is cancelled. It
     /// neither yields to a withdrawal of the pair nor overrules one.
+    ///
+    /// With [`ListMark::MATCH`] it is not late, and says that a request has found the two charts to agree.
     Questioned,
 }
 
@@ -126,6 +136,11 @@ impl PatientLink {
         matches!(self.state, LinkState::Carried | LinkState::Questioned)
     }
 
+    /// Whether it is a hub's word that the two ends [agree](ListMark::MATCH).
+    pub fn is_match(&self) -> bool {
+        self.state == LinkState::Questioned && self.list == ListMark::MATCH
+    }
+
     /// Whether its sender has caused its draft, rather than whoever asked for the erased end.
     pub fn came_late(&self) -> bool {
         self.late && (self.state != LinkState::Carried || self.list.late)
@@ -134,6 +149,12 @@ impl PatientLink {
     /// Whether an erasure of one end, at `position`, takes the other end with it.
     pub fn is_followed_at(&self, position: Position) -> bool {
         self.holds() && !self.late && self.position.precedes(position)
+    }
+
+    /// Its end `pseudonym`, with the system of that.
+    pub(crate) fn identifier(&self, pseudonym: Pseudonym) -> Identifier {
+        let system = self.systems[usize::from(self.ends[1] == pseudonym)];
+        Identifier { pseudonym, system }
     }
 
     /// The end that is not `pseudonym`.
@@ -316,14 +337,15 @@ impl LinkChange {
 pub struct Linked {
     /// The requests that this site opened earlier, for the late links among them.
     pub erasures: Vec<ErasureStatus>,
-    /// Those of the links that wait in drafts.
+    /// Those of the links that wait in drafts, or the late charts that carry a requested number and agree.
+    /// The sender of such a chart may approve its draft unseen, and so may a site that links two spellings.
     pub waiting: Vec<WaitingLink>,
     /// The lists that were skipped, because a link in them was withdrawn.
     pub withdrawn: Vec<usize>,
     /// The withdrawn lists of which some identifiers are still one person through other links, or the
     /// charts that a link still joins to a former number.
     pub still_linked: Vec<usize>,
-    /// The charts' words that wait in drafts which only a person may decide. They are not in `waiting`.
+    /// The other words that wait in drafts.
     pub doubtful: Vec<WaitingLink>,
     /// The charts with a number that was left out, since too many of the hospital's charts carry it.
     pub crowded: Vec<usize>,

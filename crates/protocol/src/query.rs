@@ -45,6 +45,8 @@ pub enum Query {
     },
     /// What erasing these identifiers would find.
     Preview(Vec<Pseudonym>),
+    /// What approving the drafts in which these identifiers wait would erase. It is answered with [`Answer::Preview`].
+    PreviewApprovals(Vec<Pseudonym>),
     /// The links that wait in the asking site's drafts, or in the one draft with this position.
     Drafts(Option<Position>),
     /// The links that cancelling the draft with this position withdraws.

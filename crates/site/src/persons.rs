@@ -146,11 +146,26 @@ impl Site {
         linked_max: usize,
         pseudonyms: &[Pseudonym],
     ) -> Result<(Vec<Preview>, Vec<SiteId>), Error> {
+        self.previews(Query::Preview, linked_max, pseudonyms).await
+    }
+
+    /// What approving the drafts in which these identifiers wait would erase.
+    pub async fn preview_approvals(&self, waiting: &[Pseudonym]) -> Result<Vec<Preview>, Error> {
+        let answer = self.previews(Query::PreviewApprovals, usize::MAX, waiting);
+        Ok(answer.await?.0)
+    }
+
+    async fn previews(
+        &self,
+        query: fn(Vec<Pseudonym>) -> Query,
+        linked_max: usize,
+        pseudonyms: &[Pseudonym],
+    ) -> Result<(Vec<Preview>, Vec<SiteId>), Error> {
         let (mut all, mut unknown, mut linked) = (Vec::new(), Vec::new(), 0);
         while all.len() < pseudonyms.len() {
             let rest = &pseudonyms[all.len()..];
             let some = &rest[..rest.len().min(CALL_PATIENTS_MAX)];
-            match self.ask(Query::Preview(some.to_vec())).await? {
+            match self.ask(query(some.to_vec())).await? {
                 Answer::Preview(previews, sites) if (1..=some.len()).contains(&previews.len()) => {
                     linked += previews.iter().map(|one| one.linked.len()).sum::<usize>();
                     if linked > linked_max {

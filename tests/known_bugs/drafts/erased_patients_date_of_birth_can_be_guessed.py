@@ -1,4 +1,4 @@
-"""Anna is erased, with a chart that has her national number and her date of birth. A hospital then sends charts with that number and different dates.
+"""Anna is erased by her national number, with a chart that has her date of birth. A hospital then sends a chart with that number and one date after another.
 The replies show which date was hers.
 
 It breaks no promise, since docs/security.md states that keyed hashes of a chart's sex and date of birth outlive the erasure.
@@ -20,16 +20,14 @@ def check() -> str:
     def is_erased_unseen(site: str, chart: str, born: str | None) -> bool:
         charts = [{"id": chart, "numbers": ["national|4817263"], "birth_date": born}]
         reply = c.ask(site, "/v1/charts", {"charts": charts})
-        for draft in reply.get("drafts", []):
-            c.ask(site, f"/v1/drafts/{draft}/cancel", {})
         return bool(reply.get("erasures"))
 
     declare(c, "national")
     put(c, "site-1", rows("anna", [1, 2]) + rows("carl", [1, 2]))
     is_erased_unseen("site-1", "anna", None if "control" in sys.argv else DATES[1])
-    erase(c, "site-1", "anna")
-    matches = [born for born in DATES if is_erased_unseen("site-2", f"guess-{born}", born)]
-    need(matches != [DATES[1]], "BUG: the federation still knows an erased patient's date of birth")
+    erase(c, "site-1", "national|4817263")
+    match = next((born for born in DATES if is_erased_unseen("site-2", "guess", born)), None)
+    need(match != DATES[1], "BUG: the federation still knows an erased patient's date of birth")
     return "ok"
 
 

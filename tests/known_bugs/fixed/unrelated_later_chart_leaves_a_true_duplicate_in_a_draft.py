@@ -1,14 +1,15 @@
-"""One undated export has a survivor, and then her duplicate with a mistyped date of birth. A third Patient is dated after `--as-of`.
-By promises 37 and 67, erasing the survivor must erase the duplicate.
+"""One undated export has a survivor with a merge by her national number, her duplicate with a mistyped date of birth, and a later Patient.
+A merge by a shared number joins no two charts. By promises 5 and 67, her erasure must stay `fenced`, and the duplicate must wait in a draft.
 
-With `control`, the third Patient's time is a second before `--as-of`."""
+With `control`, the third Patient's time is a second before `--as-of`.
+"""
 
 import sys
 
 from common import cli, erase
 from fhir_people import NATIONAL, at, export, is_held, national_federation, patient
 from harness import need, run, scratch
-from lost_ledger_steps import within
+from lost_ledger_steps import require_draft
 
 
 def check() -> str:
@@ -25,11 +26,8 @@ def check() -> str:
     code, said = cli("load", c.dir / "site-1", *files, *options)
     duplicate = at("site-1", "anna2")
     need(code in (0, 4) and is_held(c, "site-1", duplicate), f"set-up: {said}")
-    erase(c, "site-1", at("site-1", "anna"), wait="fenced")
-    need(
-        within(5, lambda: not is_held(c, "site-1", duplicate)),
-        f"BUG: her true duplicate is not erased, after a load that exited with {code}",
-    )
+    (receipt,) = erase(c, "site-1", at("site-1", "anna"), wait="fenced")
+    require_draft(c, "site-1", receipt, duplicate)
     return "ok"
 
 

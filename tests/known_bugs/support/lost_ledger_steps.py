@@ -158,3 +158,25 @@ def trail(c, site):
     code, said = cli("trail", c.dir / site)
     need(code == 0, f"set-up: `tamsin trail` exited {code}: {said}")
     return [json.loads(line) for line in said.splitlines() if line.startswith("{")]
+
+
+def require_draft(c: harness.Cluster, site: str, receipt: dict, chart: str) -> None:
+    """Demands that an erasure waits for a draft of `chart`, whose records are set aside, and that approving it erases them."""
+    (other,) = c.ask(site, "/v1/erasures/preview", {"patient_ids": [chart]})["patients"]
+    reaches(c, site, receipt["id"], "complete", seconds=2)
+    erasure = status(c, site, receipt["id"])
+    drafts = [c.ask(site, f"/v1/drafts/{draft}") for draft in erasure.get("drafts", [])]
+    own = [draft for draft in drafts if other["id"] in draft["erasures"]]
+    need(
+        erasure["state"] == "fenced" and own,
+        f"BUG: the erasure is {erasure['state']}, and {len(own)} drafts have the other chart",
+    )
+    need(
+        holds(c, site, chart) and c.ask(site, "/v1/status")["patients_set_aside"],
+        "BUG: the other chart is not set aside",
+    )
+    c.ask(site, f"/v1/drafts/{own[0]['id']}/approve?wait=fenced&review={own[0]['review']}", b"", expect=202)
+    need(
+        within(10, lambda: not holds(c, site, chart)),
+        "BUG: approving the draft has not erased the other chart",
+    )

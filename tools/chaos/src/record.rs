@@ -223,7 +223,7 @@ pub enum Exchange {
     WaitingFor(Pseudonym, Reply<Vec<Site>>),
     /// An erasure's state, and what it found.
     Outcome(Pseudonym, Reply<(State, Option<Outcome>)>),
-    /// These are one person, says a client that may erase.
+    /// These are one person, says a client that may erase. If the link is late, it approves the draft too.
     Link([Patient; 2], Reply<()>),
     /// The same from a client that may not, and whether the site made a draft of it. Only the first
     /// is erased beforehand.

@@ -6,24 +6,23 @@
 //! The first three people also have a duplicate chart at each hospital, which is merged and unmerged, and
 //! one chart has a merge that names another person's national number.
 //!
-//! - A request erases the charts of one person at most: the one whose chart it names, or one whose chart
-//!   has carried the number that it names.
-//! - An unreviewed request for a chart erases the person's other charts that carry the same number.
-//!   Only while a recovery lacks a hospital, which may hold records under that number, does a number that
-//!   a stranger has carried too wait in a draft instead. So does the number of a person of whom an officer
-//!   has said, wrongly, that two of their charts are different people's, or whose chart says that it was
-//!   merged into an erased stranger's. If the chart states no day of birth, and its mistyped merge matches
-//!   another of the person's charts that does, the charts that state a day may wait too.
-//! - An unreviewed request for either of two merged charts erases the other too.
-//! - A chart and a number of which only one is erased are in a draft, until somebody cancels that.
-//! - If a request for a chart spares one of its numbers, each other chart with that number gets a draft.
+//! The model applies the three rules to the ledger's words by itself:
+//!
+//! 1. A request for either of two merged charts erases the other too, unless it was reviewed.
+//! 2. A request erases another hospital's chart only across one number that it names or that its chart
+//!    carries, and only if no carrier of that number contradicts another. If it was not reviewed, and nothing
+//!    has ever put that number or that person in doubt, it must.
+//! 3. A number is erased only if somebody names it. Each chart that is left beside an erased chart or number
+//!    waits in a draft until somebody cancels that, and a number without records never does.
+//!
+//! Beyond the rules, a request erases the charts of one true person at most.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tamsin_protocol::site::ClientRequest;
 use tamsin_protocol::{
     Asserted, Assertion, ErasureRequest, Event, Identifier, LinkAction, LinkChange, LinkState,
-    PairRemark, Position, Pseudonym, Query, Relation, Remark, SiteId, State, Tag, Traits,
+    PairRemark, Position, Pseudonym, Query, Relation, Remark, State, Tag, Traits,
 };
 
 use crate::Patients;
@@ -38,8 +37,7 @@ const HOSPITALS: u8 = 3;
 const FIRST_CHART: u8 = PEOPLE + PEOPLE / 2;
 /// So many people have duplicates.
 const DUPLICATED: u8 = 3;
-/// The hospital, the person and the national number of the mistyped merge. That hospital puts the number
-/// on no chart, since it would then have merged two charts of its own, and that is believed.
+/// The hospital, the person and the national number of the mistyped merge.
 const MISTYPED_MERGE: (u8, u8, u8) = (2, 2, 3);
 
 /// Records lie only under these.
@@ -51,6 +49,16 @@ fn owner(id: Pseudonym) -> Option<u8> {
     CHARTS
         .has(id)
         .then(|| (Patients::number(id) - FIRST_CHART) / HOSPITALS % PEOPLE)
+}
+
+fn hospital(chart: Pseudonym) -> u8 {
+    (Patients::number(chart) - FIRST_CHART) % HOSPITALS
+}
+
+/// Whether nothing on these two charts tells their patients apart.
+fn look_alike(one: Pseudonym, other: Pseudonym) -> bool {
+    let born = |chart| owner(chart).map(|person| person.max(TWINS - 1));
+    born(one) == born(other)
 }
 
 /// What the feed or the privacy office at `site` does next.
@@ -88,9 +96,7 @@ pub(crate) fn draw_request(dice: &mut Dice, site: usize) -> ClientRequest {
         _ => Some(person),
     };
     let (merging_hospital, merging_person, misnamed) = MISTYPED_MERGE;
-    let is_misnamed = hospital == merging_hospital && national == Some(misnamed);
-    let numbers = national.filter(|_| !is_misnamed).into_iter();
-    let numbers = numbers.chain([PEOPLE + person / 2]);
+    let numbers = national.into_iter().chain([PEOPLE + person / 2]);
     let duplicate = (person < DUPLICATED && !dice.one_in(3)).then_some(chart + PEOPLE * HOSPITALS);
     let mistyped = (hospital, person) == (merging_hospital, merging_person) && dice.one_in(2);
     let merges = duplicate.into_iter().chain(mistyped.then_some(misnamed));
@@ -118,24 +124,20 @@ fn both_ways<'a>(pairs: impl IntoIterator<Item = &'a Ends>) -> impl Iterator<Ite
 #[derive(Default)]
 struct History {
     erased: Patients,
-    /// Whether each chart carries each number or is merged with its duplicate, and since when that is so.
+    /// Whether each chart has each number or duplicate, as a number or as a merge, and since when that is so.
     carries: BTreeMap<Ends, (Position, bool)>,
     /// The pairs of a chart and a number that it has ever had, or of two charts that an erasure has
     /// asked about, and those whose drafts were cancelled.
     had: BTreeSet<Ends>,
     cancelled: BTreeSet<Ends>,
-    /// The pairs of a chart and an identifier whose last evidence states a day of birth.
-    with_day: BTreeSet<Ends>,
+    /// The identifiers under which a hospital has enrolled records.
+    enrolled: Patients,
     /// The pairs that an officer's decision has linked.
     linked: BTreeSet<Ends>,
     /// The charts that a request in the last entry had to take with it.
     due: Patients,
     /// Each number of a chart that the last entry asked for, with each chart that carries it.
     carriers: Vec<Ends>,
-    /// The hospitals that a recovery has gone on without, and that have not returned. After a recovery, they include
-    /// one that has said that its disk has patients whom its roster lacks, until it has vouched.
-    left_out: BTreeSet<SiteId>,
-    has_halted: bool,
 }
 
 #[derive(Default)]
@@ -148,6 +150,8 @@ pub(crate) struct Charts {
     ever_had: BTreeSet<Ends>,
     /// What each request named, and whose charts it has erased, in any history.
     requests: BTreeMap<Position, (Patients, BTreeSet<u8>)>,
+    /// Whom the rules let each request erase, by the words that the ledger had when it took that request.
+    allowed: BTreeMap<Position, Patients>,
     /// How many charts were erased with another, and which have waited in drafts.
     pub crossed: u64,
     pub drafted: Patients,
@@ -179,12 +183,12 @@ impl Charts {
                     }
                 }
             }
-            Event::Excuse { site } => _ = self.history.left_out.insert(*site),
-            Event::Halt { .. } => self.history.has_halted = true,
-            Event::Doubt { site } if self.history.has_halted => {
-                self.history.left_out.insert(*site);
+            Event::Enrol { pseudonyms, .. } => {
+                self.history.enrolled |= pseudonyms.iter().copied().collect();
             }
-            Event::Vouch { site } => _ = self.history.left_out.remove(site),
+            Event::Unenrol { pseudonyms, .. } => {
+                self.history.enrolled -= pseudonyms.iter().copied().collect();
+            }
             Event::Remarks(remarks) => remarks.iter().for_each(|remark| self.note(remark)),
             Event::Erase {
                 requests, restored, ..
@@ -192,6 +196,9 @@ impl Charts {
                 let named = requests.iter().filter(|request| request.asked);
                 let named: Patients = named.map(|request| request.pseudonym).collect();
                 forbid(named - asked, LinkViolation::Stranger)?;
+                for request in requests.iter().filter(|request| request.asked && !restored) {
+                    self.judge(request);
+                }
                 return requests
                     .iter()
                     .try_for_each(|request| self.erase(request, *restored));
@@ -209,19 +216,12 @@ impl Charts {
             ends.reverse();
         }
         let is_merged = said.relation == Relation::Merged;
-        let carries = said.relation == Relation::Number || is_merged && CHARTS.has(ends[1]);
+        let carries = said.relation == Relation::Number || is_merged;
         let known = self.history.carries.entry(ends).or_default();
         *known = (said.position, carries).max(*known);
-        if known.0 == said.position {
-            let Traits([.., day, _birth_order]) = said.traits;
-            match day.is_some() && said.relation != Relation::Former {
-                true => self.history.with_day.insert(ends),
-                false => self.history.with_day.remove(&ends),
-            };
-        }
         self.ever_carried.extend(
             owner(ends[0])
-                .filter(|_| carries || is_merged)
+                .filter(|_| carries)
                 .map(|person| (ends[1], person)),
         );
     }
@@ -249,32 +249,78 @@ impl Charts {
         self.carries(chart, number) && !is_outdated
     }
 
-    /// The chart and the number of the mistyped merge, if this history has had it.
-    fn mistyped_merge(&self) -> Option<Ends> {
-        let (hospital, person, misnamed) = MISTYPED_MERGE;
-        let ends = [FIRST_CHART + person * HOSPITALS + hospital, misnamed].map(Patients::pseudonym);
-        self.ways().find(|&way| way == ends)
+    /// Rule 1: `id` and the chart that is merged with it, if `stands` says so.
+    fn stated(&self, id: Pseudonym, stands: fn(&Self, Pseudonym, Pseudonym) -> bool) -> Patients {
+        let is_merged = |&other: &Pseudonym| stands(self, id, other) || stands(self, other, id);
+        let merged = CHARTS
+            .pseudonyms()
+            .filter(|_| CHARTS.has(id))
+            .filter(is_merged);
+        merged.chain([id]).collect()
     }
 
-    /// Whether the mistyped merge is on a chart of `person`, and names a number that is erased.
-    fn is_merged_into_erased_stranger(&self, person: u8) -> bool {
-        self.mistyped_merge().is_some_and(|[chart, number]| {
-            owner(chart) == Some(person) && self.history.erased.has(number)
-        })
+    /// The numbers that a request for `id` may cross.
+    fn numbers_around(&self, id: Pseudonym) -> Vec<Pseudonym> {
+        let own =
+            self.stated(id, Self::carries) - (self.history.erased - [id].into_iter().collect());
+        let is_near = |&number: &Pseudonym| {
+            number == id || own.pseudonyms().any(|chart| self.carries(chart, number))
+        };
+        (0..FIRST_CHART)
+            .map(Patients::pseudonym)
+            .filter(is_near)
+            .collect()
     }
 
-    /// Whether the chart that was `asked` for states no day of birth, and matches two that do by different
-    /// numbers: `other`, and a third by the mistyped merge. Those two might differ in that day.
-    fn lacks_day_between(&self, asked: Pseudonym, other: Pseudonym) -> bool {
-        let has_day = |chart, number| self.history.with_day.contains(&[chart, number]);
-        self.mistyped_merge().is_some_and(|[chart, misnamed]| {
-            let is_third =
-                |third| third != other && owner(third) == owner(asked) && has_day(third, misnamed);
-            chart == asked
-                && !has_day(asked, asked)
-                && has_day(other, other)
-                && (CHARTS - self.history.erased).pseudonyms().any(is_third)
-        })
+    /// Notes whom a client's `request` may erase, and whom it must.
+    fn judge(&mut self, request: &ErasureRequest) {
+        let id = request.pseudonym;
+        let (mut allowed, mut due) = (self.stated(id, Self::carries), Patients::default());
+        for number in self.numbers_around(id) {
+            let carriers =
+                Vec::from_iter(CHARTS.pseudonyms().filter(|&it| self.carries(it, number)));
+            let agree = |(&one, &other): (&Pseudonym, &Pseudonym)| {
+                look_alike(one, other) && (one == other || hospital(one) != hospital(other))
+            };
+            let names_person = Patients::number(number) < PEOPLE;
+            let mut pairs = carriers
+                .iter()
+                .flat_map(|one| carriers.iter().map(move |other| (one, other)));
+            if pairs.all(agree) && (names_person || carriers.len() == 1) {
+                for &chart in &carriers {
+                    allowed |= self.stated(chart, Self::carries);
+                }
+                if names_person && self.is_beyond_doubt(id, number) {
+                    due |= carriers.into_iter().collect();
+                }
+            }
+        }
+        // An earlier request that is held back may be on its way to `id`. This one then takes that way too.
+        for &earlier in self.allowed.values().filter(|earlier| earlier.has(id)) {
+            allowed |= earlier;
+        }
+        *self.allowed.entry(request.position).or_default() |= allowed;
+        if !request.reviewed && !self.history.erased.has(id) {
+            self.history.due |= due | self.stated(id, Self::surely_carries);
+        }
+    }
+
+    /// Whether all the charts that are said to have `number` surely do, and nothing has happened to their
+    /// patient that would put a request for `id` in doubt.
+    fn is_beyond_doubt(&self, id: Pseudonym, number: Pseudonym) -> bool {
+        let history = &self.history;
+        let is_said =
+            |&chart: &Pseudonym| history.carries.get(&[chart, number]).is_some_and(|it| it.1);
+        let said = Vec::from_iter(CHARTS.pseudonyms().filter(is_said));
+        let is_theirs = |&end: &Pseudonym| said.iter().any(|&chart| owner(chart) == owner(end));
+        (id == number || said.contains(&id))
+            && !history.erased.has(number)
+            && said.iter().all(|&chart| self.surely_carries(chart, number))
+            && !history.erased.pseudonyms().any(|erased| is_theirs(&erased))
+            && !history
+                .cancelled
+                .iter()
+                .any(|ends| ends.iter().all(is_theirs))
     }
 
     fn erase(&mut self, request: &ErasureRequest, restored: bool) -> Verdict {
@@ -284,35 +330,8 @@ impl Charts {
         }
         self.history.erased |= only;
         let is_new = request.asked && !restored;
-        if let Some(person) = owner(id).filter(|_| is_new && !request.reviewed) {
-            let is_merged = |&other: &Pseudonym| {
-                self.surely_carries(id, other) || self.surely_carries(other, id)
-            };
-            self.history.due |= CHARTS.pseudonyms().filter(is_merged).collect();
-            let number = Patients::pseudonym(person);
-            let is_contested = self
-                .ever_carried
-                .iter()
-                .any(|&(carried, by)| carried == number && by != person);
-            let is_parted = self
-                .history
-                .cancelled
-                .iter()
-                .any(|ends| ends.iter().all(|&end| owner(end) == Some(person)));
-            let may_wait = is_contested && !self.history.left_out.is_empty()
-                || is_parted
-                || self.is_merged_into_erased_stranger(person);
-            if self.surely_carries(id, number) && !self.history.erased.has(number) && !may_wait {
-                let own = CHARTS
-                    .pseudonyms()
-                    .filter(|&chart| owner(chart) == Some(person));
-                let due = own
-                    .filter(|&chart| self.surely_carries(chart, number))
-                    .filter(|&chart| !self.lacks_day_between(id, chart))
-                    .collect();
-                self.history.due |= due;
-            }
-        }
+        let allowed = self.allowed.get(&request.position).copied();
+        forbid(only - allowed.unwrap_or_default(), LinkViolation::Guessed)?;
         let had = Vec::from_iter(self.ways().filter(|&[chart, _]| is_new && chart == id));
         for [_, number] in had {
             let charts = CHARTS
@@ -343,16 +362,32 @@ impl Charts {
         both_ways(self.history.had.difference(&self.history.cancelled))
     }
 
-    /// Every way by which approving a draft could go on to a further identifier.
-    pub fn possible_ways(&self) -> Vec<Ends> {
+    /// Every way by which the drafts of one erasure could lead to those of another.
+    fn possible_ways(&self) -> Vec<Ends> {
         self.ways().chain(both_ways(&self.history.linked)).collect()
     }
 
-    /// Each erased identifier with each chart or number that it has left behind.
-    fn left_behind(&self) -> impl Iterator<Item = Ends> {
+    /// All that approving a draft may erase: its chart, and what is merged with that.
+    pub fn in_or_behind_drafts(&self) -> Patients {
         let erased = self.history.erased;
-        self.ways()
-            .filter(move |&[from, to]| erased.has(from) && !erased.has(to))
+        let ways = self.possible_ways().into_iter();
+        let waiting = ways.filter(|&[from, to]| erased.has(from) && !erased.has(to));
+        let stated = waiting.map(|[_, to]| self.stated(to, Self::carries));
+        stated.fold(Patients::default(), |all, more| all | more) - erased
+    }
+
+    /// Each erased identifier with each chart that it has left behind. A duplicate that was unmerged again
+    /// is no chart until it has records.
+    fn left_behind(&self) -> impl Iterator<Item = Ends> {
+        let History {
+            erased, enrolled, ..
+        } = self.history;
+        let was_unmerged = |way| self.history.carries.get(&way).is_some_and(|it| !it.1);
+        self.ways().filter(move |&[from, to]| {
+            erased.has(from)
+                && (CHARTS - erased).has(to)
+                && (enrolled.has(to) || !was_unmerged([from, to]))
+        })
     }
 
     /// The identifiers that wait in the drafts of these `erased` ones.
@@ -397,6 +432,16 @@ impl Charts {
         let listed = members.flat_map(|(site, _)| ledger.waiting_links(site));
         let listed =
             BTreeSet::from_iter(listed.map(|each| [each.erased, each.waiting().pseudonym]));
+        let is_number = |&[_, to]: &Ends| {
+            !CHARTS.has(to) && !self.history.linked.iter().any(|it| it.contains(&to))
+        };
+        let needless = listed
+            .iter()
+            .filter(|way| is_number(way) && self.history.carries.contains_key(*way));
+        forbid(
+            needless.map(|&[_, to]| to).collect(),
+            LinkViolation::FalseDraft,
+        )?;
         let is_hidden = |way: &&Ends| {
             !listed.contains(*way)
                 || ledger

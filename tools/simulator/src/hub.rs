@@ -263,6 +263,9 @@ impl HubProcess {
                     Query::Preview(pseudonyms) => {
                         Answer::Preview(state.previews(&pseudonyms), Vec::new())
                     }
+                    Query::PreviewApprovals(waiting) => {
+                        Answer::Preview(state.previews_of_approvals(&waiting), Vec::new())
+                    }
                     Query::LinksOfDraft(draft) => Answer::LinksOfDraft(state.links_of_draft(draft)),
                     Query::Drafts(None) => Answer::Drafts(state.waiting_links(site)),
                     _ => unreachable!("clients ask nothing else"),

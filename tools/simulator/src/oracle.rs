@@ -12,7 +12,7 @@ use tamsin_protocol::governance::{Change, Record, Unsound};
 use tamsin_protocol::hub::LinkId;
 use tamsin_protocol::{
     Claim, Configuration, Entry, ErasureRequest, ErasureStatus, Event, Finding, Genesis, Pseudonym,
-    RosterStatus, SiteId, Stage, State, Vocabulary,
+    RosterStatus, SiteId, Stage, State, Vocabulary, Work,
 };
 
 use crate::completions::{self, Completions};
@@ -187,6 +187,8 @@ pub(crate) struct Oracle {
     waiting: Patients,
     /// The sites that have said in this history that they cannot tell whom they have lost.
     unsure: BTreeSet<SiteId>,
+    /// Those of whom a hospital has attested that it had enrolled them, and stored nothing.
+    only_enrolled: Patients,
     /// The erasures that were purged in this history when [`Self::check_last_steps`] last looked.
     purges_checked: BTreeSet<Pseudonym>,
     /// What clients have been told.
@@ -279,6 +281,7 @@ impl Oracle {
             rolled_back: false,
             witness: None,
             unsure: BTreeSet::new(),
+            only_enrolled: Patients::default(),
             purges_checked: BTreeSet::new(),
             violation: None,
             leader: None,
@@ -304,6 +307,9 @@ impl Oracle {
                 && attestation.claim == Claim::Retrained
             {
                 self.retrained[usize::from(site.0) - 1] |= attestation.pseudonyms().collect();
+                let empty =
+                    (attestation.purges.iter()).filter(|it| it.work == Work::nothing_stored());
+                self.only_enrolled |= empty.flat_map(|it| it.pseudonyms.iter().copied()).collect();
             }
         }
         let erasures = self.ledger.erasures().all().iter();
@@ -411,7 +417,7 @@ impl Oracle {
     /// Those of the `open` erasures that have done all that they can until a person decides a draft, or
     /// writes a hospital's lost records off.
     pub fn awaiting_people(&self, open: Patients) -> Patients {
-        let (ledger, stored) = (&self.ledger, self.on_rosters());
+        let (ledger, stored) = (&self.ledger, self.on_rosters() - self.only_enrolled);
         let [_, drafted] = self
             .persons
             .awaiting_drafts(open, self.maybe_stored(), ledger);

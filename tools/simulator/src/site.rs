@@ -199,7 +199,10 @@ impl SiteProcess {
             Input::OpenDraft(draft) => {
                 let ends: Patients = draft.iter().map(|each| each.waiting().pseudonym).collect();
                 let ends = Vec::from_iter(ends.pseudonyms());
-                let id = self.submit(env, ClientRequest::Query(Query::Preview(ends.clone())));
+                let id = self.submit(
+                    env,
+                    ClientRequest::Query(Query::PreviewApprovals(ends.clone())),
+                );
                 self.waiting.insert(id, Waiting::Previews(ends, draft));
             }
             Input::Recover(excused) => self.site.recover(excused),

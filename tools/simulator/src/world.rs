@@ -266,8 +266,11 @@ impl<'t> World<'t> {
                 Vec::from_iter(oracle.ledger.awaited())
             ));
         }
-        if !open.is_empty() {
-            return Some(format!("the erasures of {open:?} are not complete"));
+        if let Some(first) = open.pseudonyms().next() {
+            let status = oracle.ledger.status(first);
+            return Some(format!(
+                "the erasures of {open:?} are not complete; the first is {status:?}"
+            ));
         }
         let is_member = |site| oracle.ledger.belongs(site_id(site));
         let members = (0..self.sites.len()).filter(|&site| is_member(site));

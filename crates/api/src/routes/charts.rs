@@ -35,8 +35,8 @@ const BIRTH_DATE_BYTES_MAX: usize = 128;
 /// not contradict each other. Every other chart with that number becomes a draft. No chart is refused
 /// for what other hospitals' charts carry. Hubs get only keyed hashes of the sex and the date of birth.
 ///
-/// A chart that matches a person who is erased already opens a new request if the caller may erase
-/// and needs no approval, and is otherwise a draft. The role `load` may name only this hospital's ids
+/// A chart with a number that was requested earlier opens a new request if the number's carriers agree, and
+/// the caller may erase and needs no approval. Any other match with an erased person is a draft. The role `load` may name only this hospital's ids
 /// and shared numbers.
 #[utoipa::path(
     post, path = "/v1/charts", tag = "links", params(Check), request_body = Charts,

@@ -112,7 +112,10 @@ pub async fn draft(
         Some(position) => {
             let links = app.site.waiting_links(Some(position)).await?;
             let draft = of_links(&names, &links).ok_or(Error::UnknownDraft)?;
-            (draft, Review::of(&app, waiting_ends(&links)).await?)
+            (
+                draft,
+                Review::of_approval(&app, waiting_ends(&links)).await?,
+            )
         }
         None => {
             let list = app.office.list(&id).filter(List::is_open);
@@ -311,7 +314,7 @@ async fn approve_links(
         return repeat_approval(app, &id, options).await;
     }
     let waiting = waiting_ends(&links);
-    let review = Review::of(app, waiting.clone()).await?;
+    let review = Review::of_approval(app, waiting.clone()).await?;
     let erased = links.iter().map(|each| each.erased).collect();
     let erasures = app.site.lookup(erased).await?;
     let patients_request = askers::behind_draft(app, erasures.iter().flatten());
@@ -523,7 +526,7 @@ async fn cancel_links(app: &App, who: &str, position: Position, shown: Shown) ->
         if is_approved_already(app, &id, &shown).await? {
             return Err(Error::Approved.into());
         } else if shown.review.is_some() {
-            let review = Review::of(app, waiting_ends(&links)).await?;
+            let review = Review::of_approval(app, waiting_ends(&links)).await?;
             shown.confirm(&id, &[], &review.patients())?;
         }
         let mut event = Event::new(Action::DraftCancelled, who).about(waiting_ends(&links));
@@ -626,7 +629,7 @@ async fn describe(app: &App, links: &[WaitingLink], with_reviews: bool) -> Resul
     let waiting: Vec<Vec<Pseudonym>> = by_draft(links).map(waiting_ends).collect();
     // One identifier may wait in thousands of drafts.
     let distinct = waiting_ends(links);
-    let (previews, _) = app.site.preview(&distinct).await?;
+    let previews = app.site.preview_approvals(&distinct).await?;
     let previews: HashMap<_, _> = std::iter::zip(distinct, previews).collect();
     let names = Names::new(app);
     let summary = |(links, waiting): (_, Vec<Pseudonym>)| {

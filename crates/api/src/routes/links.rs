@@ -40,13 +40,12 @@ pub struct Options {
 /// Say that identifiers are one person
 ///
 /// From then on, erasing any of them erases them all. A link to a person who is erased already
-/// opens a new request if the caller may erase and needs no approval, and is otherwise a draft for
-/// the privacy office. A link that was withdrawn stays withdrawn, and the reply names its row. If a
+/// is a draft for the privacy office. A link that was withdrawn stays withdrawn, and the reply names its row. If a
 /// row is refused, no row is kept. A request that gets 503 takes effect whole or not at all,
 /// and is safe to send again.
 ///
-/// The role `load` may name only this hospital's ids and shared numbers. Where its links alone would
-/// join charts of other hospitals, an erasure leaves a draft instead of following them.
+/// The role `load` may name only this hospital's ids and shared numbers. Its link to a shared number
+/// counts as a number on that chart.
 #[utoipa::path(
     post, path = "/v1/links", tag = "links", params(Options, Check), request_body = Links,
     responses(
@@ -72,7 +71,7 @@ pub async fn link(
     link_spellings(&app, who, may_erase, &ids).await?;
     let sender = Sender {
         who,
-        may_erase,
+        erases_late_ends: false,
         is_limited: is_limited(&caller),
         ids: &ids,
     };
@@ -83,7 +82,9 @@ pub async fn link(
 #[derive(Clone, Copy)]
 struct Sender<'a> {
     who: &'a str,
-    may_erase: bool,
+    /// Whether a link to an erased id erases its other end at once. That is so only between two spellings
+    /// of one id. Any other link may be true of a new patient who was given the erased id.
+    erases_late_ends: bool,
     is_limited: bool,
     /// The ids that the caller has named.
     ids: &'a [PatientId],
@@ -94,7 +95,7 @@ impl<'a> Sender<'a> {
     fn of_spellings(who: &'a str, may_erase: bool) -> Self {
         Self {
             who,
-            may_erase,
+            erases_late_ends: may_erase,
             is_limited: false,
             ids: &[],
         }
@@ -311,7 +312,7 @@ async fn send(
     app: &App,
     Sender {
         who,
-        may_erase,
+        erases_late_ends,
         is_limited,
         ids,
     }: Sender<'_>,
@@ -324,7 +325,7 @@ async fn send(
         .await?;
     let (mut erasures, mut waiting) = (linked.erasures, linked.waiting);
     let has_drafts = !waiting.is_empty() || !linked.doubtful.is_empty();
-    if may_erase {
+    if erases_late_ends {
         erasures.extend(erase_late_ends(app, who, &mut waiting).await?);
     }
     waiting.extend(linked.doubtful);
@@ -364,7 +365,7 @@ pub(super) async fn erase_late_ends(
         return Ok(Vec::new());
     }
     app.deposits.ensure_limits_are_known().await?;
-    let review = Review::of_request(app, drafts::waiting_ends(&late), None).await?;
+    let review = Review::of_approval(app, drafts::waiting_ends(&late)).await?;
     if !app
         .office
         .request_alone(who, review.patients(), "by a link")

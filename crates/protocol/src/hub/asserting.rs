@@ -1,21 +1,18 @@
-//! Writing down what charts assert, and what an erasure makes of it.
+//! Writing down what charts assert.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 
-use super::chart_versions::{
-    admit, dispute_corrected, remember_undone_merge, time_of, traits_after_erasure,
-};
+use super::chart_versions::{admit, dispute_corrected, traits_after_erasure};
 use super::entry_builder::{EntryBuilder, LinkReply};
 use super::limited_linking::Sender;
 use super::linking::Attempt;
 use super::quota::{Purpose, Quotas};
-use crate::state::{Crossing, ends, remarks_on_bridge};
+use crate::state::ends;
 use crate::{
-    Asserted, Assertion, CARRIERS_MAX, ErasureOrder, Evidence, LinkRefusal, LinkState, ListMark,
+    Asserted, Assertion, CARRIERS_MAX, Evidence, LinkRefusal, LinkState, ListMark,
     PERSON_IDENTIFIERS_MAX, PairRemark, PatientLink, Position, Pseudonym, Relation, Remark, Reply,
-    Traits,
 };
 
 /// The most numbers that one chart may ever have had. Each assertion and erasure reads them all.
@@ -23,19 +20,6 @@ const NUMBERS_EVER_MAX: usize = 16 * PERSON_IDENTIFIERS_MAX;
 /// The most charts that may ever have named one identifier, in any relation. Erasing it gives each of
 /// them a draft. A hospital that has at most [`CARRIERS_MAX`] of them may always add another.
 const CARRIERS_EVER_MAX: usize = 16 * CARRIERS_MAX;
-
-/// Whether only the ledger's order will say which charts had the copied number that `chart` names in a merge.
-/// An assumed time does show that a chart is later, if the call's `latest_s` time with that number is past it.
-fn has_undated_merge_by_number(
-    chart: &Assertion,
-    latest_s: &HashMap<Pseudonym, Option<u32>>,
-) -> bool {
-    let is_by_number = |other: &&Asserted| other.relation == Relation::Merged && !other.is_local;
-    let mut merges = chart.others.iter().filter(is_by_number).peekable();
-    let is_latest = |merge: &Asserted| latest_s[&merge.identifier.pseudonym] == chart.updated_s;
-    merges.peek().is_some()
-        && (chart.updated_s.is_none() || chart.has_assumed_time() && merges.all(is_latest))
-}
 
 impl<'a> EntryBuilder<'a> {
     /// Replaces what the sender's hospital has said of each chart. No chart is refused for what other
@@ -49,18 +33,7 @@ impl<'a> EntryBuilder<'a> {
         let (mut attempt, mut reply) = (self.attempt(), LinkReply::default());
         let position_before = self.position;
         let mut newcomers = BTreeMap::<Pseudonym, BTreeSet<Pseudonym>>::new();
-        // One export may have the two charts of a merge in either order.
-        let rows = charts.iter().enumerate();
-        let times_s = charts.iter().flat_map(|chart| {
-            chart
-                .others
-                .iter()
-                .map(|other| (other.identifier.pseudonym, chart.updated_s))
-        });
-        let latest_s = times_s.into_grouping_map().max();
-        for (row, assertion) in
-            rows.sorted_by_key(|(_, chart)| has_undated_merge_by_number(chart, &latest_s))
-        {
+        for (row, assertion) in charts.iter().enumerate() {
             let chart = assertion.chart.identifier.pseudonym;
             let position = self.next_position();
             let gained =
@@ -134,7 +107,6 @@ impl<'a> EntryBuilder<'a> {
         let hospital = self.state.governance().original(sender.author.site);
         let mut earlier = self.said_by(attempt, sender, chart);
         let is_erased = self.is_erased(chart);
-        let stated_s = assertion.updated_s;
         let Some(assertion) = &admit(assertion, &earlier, is_erased) else {
             return Ok(None);
         };
@@ -143,34 +115,19 @@ impl<'a> EntryBuilder<'a> {
             .get(&chart)
             .map(|own| own.traits)
             .unwrap_or_default();
-        // A chart that came after its erasure may have left its traits only with its numbers.
-        let contradicts_a_number = |other: &Asserted| {
-            let before = earlier.get(&other.identifier.pseudonym);
-            before.is_some_and(|before| before.traits.contradict(other.traits))
-        };
-        let is_anothers = is_erased
-            && (self.contradicts_the_erased(attempt, &assertion.chart)
-                || last_traits.stated() == 0 && assertion.others.iter().any(contradicts_a_number));
-        // Its first traits are kept with its own id, so that they can contradict its next version.
-        let states_first_traits = is_erased
-            && last_traits.stated() == 0
-            && assertion.chart.traits.stated() != 0
-            && !self.is_unclaimed(chart);
-        let stated = assertion.chart.traits;
-        let adds_unconfirmed_traits = is_erased
-            && last_traits.stated() != 0
-            && stated.stated() & !last_traits.stated() != 0
-            && !self
-                .state
-                .has_birth_of_erased(&attempt.graph, chart, [stated]);
         let mut note = |attempt: &mut Attempt, number, before: Option<Evidence>, new: Evidence| {
-            let new = remember_undone_merge(before, new);
             // A feed that repeats what an admin has said takes nothing from its weight.
             let is_repeat = before.is_some_and(|before| {
                 let is_limited = before.is_limited && new.is_limited;
                 before
                     == Evidence {
                         position: before.position,
+                        // Earlier releases also dated a chart's numbers.
+                        updated_s: if number == chart {
+                            new.updated_s
+                        } else {
+                            before.updated_s
+                        },
                         is_limited,
                         ..new
                     }
@@ -192,20 +149,11 @@ impl<'a> EntryBuilder<'a> {
             let is_carried_word_due =
                 number != chart && !(are_both_erased || is_erased && is_former);
             let known = before.map(|before| before.traits).unwrap_or_default();
-            let is_stating = number == chart && states_first_traits;
-            let traits =
-                match is_erased && (known.stated() != 0 || !(is_carried_word_due || is_stating)) {
-                    true if number == chart && adds_unconfirmed_traits => {
-                        traits_after_erasure(chart, known, asserted.traits).in_doubt(chart)
-                    }
-                    true => traits_after_erasure(chart, known, asserted.traits),
-                    false if is_stating => self.first_traits(attempt, asserted, is_anothers),
-                    false => asserted.traits,
-                };
-            let relation = match is_anothers && number != chart {
-                true => Relation::Former,
-                false => asserted.relation,
+            let traits = match is_erased && (known.stated() != 0 || !is_carried_word_due) {
+                true => traits_after_erasure(chart, known, asserted.traits),
+                false => asserted.traits,
             };
+            let relation = asserted.relation;
             let was_carried = before.is_some_and(|before| before.relation != Relation::Former);
             // An erased chart's versions are ordered and corrected like any other's, or an old one could
             // lead to a stranger. Between erased identifiers, only the chart's time and what is taken back
@@ -213,7 +161,7 @@ impl<'a> EntryBuilder<'a> {
             let is_dating = number == chart && assertion.updated_s.is_some();
             let takes_back = was_carried
                 && before.is_some_and(|it| relation > it.relation || traits != it.traits);
-            if are_both_erased && !is_dating && !is_stating && !takes_back {
+            if are_both_erased && !is_dating && !takes_back {
                 continue;
             }
             let own_charts = || attempt.graph.charts_at(number, hospital);
@@ -239,7 +187,7 @@ impl<'a> EntryBuilder<'a> {
                 names_person: asserted.names_person,
                 is_local: asserted.is_local,
                 is_limited: sender.is_limited,
-                updated_s: time_of(asserted, before, assertion, stated_s),
+                updated_s: assertion.updated_s.filter(|_| number == chart),
             };
             note(attempt, number, before, evidence);
             if is_carried_word_due {
@@ -269,31 +217,6 @@ impl<'a> EntryBuilder<'a> {
             }
         }
         Ok(Some(gained))
-    }
-
-    /// Whether a `chart` under an erased id contradicts all the erased charts with that id. It may then be
-    /// somebody else's, so its numbers and merges count as former ones, which lead only to drafts.
-    fn contradicts_the_erased(&self, attempt: &Attempt, chart: &Asserted) -> bool {
-        let id = chart.identifier.pseudonym;
-        let carriers = attempt.graph.charts_with(id).take(CARRIERS_MAX);
-        let erased = carriers.filter(|&(_, other, _)| self.is_erased(other));
-        let said = erased.flat_map(|(_, other, _)| attempt.graph.said_of(other, id));
-        let stating = said.filter(|carrier| carrier.evidence.traits.stated() != 0);
-        let verdicts = stating.map(|carrier| carrier.evidence.traits.contradict(chart.traits));
-        verdicts.min() == Some(true)
-    }
-
-    /// What is kept of the first traits of a `chart` that is erased already. Unless they are known to be
-    /// the erased patient's, they count as disputed, so that they never confirm who was erased.
-    fn first_traits(&self, attempt: &Attempt, chart: &Asserted, is_anothers: bool) -> Traits {
-        let (id, graph) = (chart.identifier.pseudonym, &attempt.graph);
-        if is_anothers {
-            Traits([Some(Traits::disputed(id)); 5])
-        } else if self.state.has_birth_of_erased(graph, id, [chart.traits]) {
-            chart.traits
-        } else {
-            chart.traits.in_doubt(id)
-        }
     }
 
     /// The words of one chart share a list and a position, so that they make one draft.
@@ -348,76 +271,5 @@ impl<'a> EntryBuilder<'a> {
                 _ => {}
             }
         }
-    }
-
-    /// If `order` approves the draft of a chart or of its number, notes that the two ends are one
-    /// person, since no link says so. Returns how many remarks that took.
-    pub(super) fn note_approval(&mut self, order: &ErasureOrder, request: Position) -> usize {
-        let approved = order.approves.as_deref();
-        let Some(&PatientLink { ends, .. }) = approved.filter(|word| word.is_suggestion()) else {
-            return 0;
-        };
-        let remark = Remark::Crossed { request };
-        self.restore_links(vec![PairRemark { ends, remark }], Vec::new());
-        1
-    }
-
-    /// The pairs that earlier requests cross, if they are held back and have yet to take `asked` with
-    /// them. A request for `asked` crosses those too, since it may be the only one to survive the ledger.
-    pub(super) fn crossed_on_the_way_to(&self, asked: Pseudonym) -> BTreeSet<[Pseudonym; 2]> {
-        let mut all = BTreeSet::new();
-        let person = self.links.person(asked).into_iter();
-        let earlier = person.filter_map(|id| {
-            let written = || self.state.erasures().request_for(id);
-            self.erasing.get(&id).copied().or_else(written)
-        });
-        for request in earlier.filter(|request| !request.reviewed) {
-            let mut crossed = Vec::new();
-            let reached = self.links.walk(request.pseudonym, |from, to| {
-                let pair = self.links.pair(ends(from, to));
-                let is_followed = pair.is_followed_at(request.position);
-                if is_followed && pair.is_chosen_by(request.position) {
-                    crossed.push(ends(from, to));
-                }
-                is_followed
-            });
-            if reached.contains(&asked) {
-                all.extend(crossed);
-            }
-        }
-        all
-    }
-
-    /// Notes that the request at `position` follows the pairs of `crossing`, as far as its review
-    /// allows. Returns how many remarks that took.
-    pub(super) fn note_crossing(
-        &mut self,
-        order: &ErasureOrder,
-        request: Position,
-        crossing: Crossing,
-    ) -> usize {
-        let was_shown = |end: &Pseudonym| {
-            *end == order.pseudonym
-                || order
-                    .reviewed
-                    .as_ref()
-                    .is_none_or(|shown| shown.contains(end))
-        };
-        let crossed = crossing
-            .pairs
-            .into_iter()
-            .filter(|ends| ends.iter().all(was_shown));
-        let remark = Remark::Crossed { request };
-        let mut remarks = crossed
-            .map(|ends| PairRemark { ends, remark })
-            .collect_vec();
-        for ends in crossing.bridges {
-            remarks.extend(remarks_on_bridge(&self.links.pair(ends)));
-        }
-        let count = remarks.len();
-        if count > 0 {
-            self.restore_links(remarks, Vec::new());
-        }
-        count
     }
 }

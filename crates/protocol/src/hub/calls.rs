@@ -5,17 +5,21 @@ use std::collections::BTreeSet;
 use itertools::Itertools;
 
 use super::entry_builder::{DeferredReply, EntryBuilder, Outcome, over_quota};
+use super::erasing::LISTINGS_A_DRAFT;
 use super::quota::{Purpose, Quotas};
 use super::recovery::removed_by;
 use crate::runs::RunNews;
 use crate::trail::Deposit;
 use crate::{
-    CARRIERS_MAX, Call, CallId, Commitment, Endorsement, ErasureOrder, Event, Pseudonym, Query,
-    Reply, RosterStatus, SiteId, Wanted,
+    Call, CallId, Commitment, Endorsement, ErasureOrder, Event, Pseudonym, Query, Reply,
+    RosterStatus, SiteId, Wanted,
 };
 
 /// The most patients, or links, in one call.
 pub const CALL_PATIENTS_MAX: usize = 50_000;
+
+/// One step takes no further order once judging them has read this many pairs.
+const PAIRS_READ_MAX: usize = 400_000;
 
 impl EntryBuilder<'_> {
     pub(super) fn call(
@@ -171,28 +175,18 @@ impl EntryBuilder<'_> {
     /// renews no lease during a step, and the site cannot know what links add to an unreviewed order.
     fn first_step_of<'o>(&self, orders: &'o [ErasureOrder]) -> &'o [ErasureOrder] {
         let (mut reached, mut reviewed) = (BTreeSet::new(), 0);
+        let identities = self.identities();
         let is_too_much = |order: &ErasureOrder| {
-            let (asked, is_erased) = (order.pseudonym, |id| self.is_erased(id));
-            if self.effort.is_low() {
-                return true;
+            let asked = order.pseudonym;
+            reviewed += order.reviewed.as_ref().map_or(0, Vec::len);
+            if reached.insert(asked) && !self.links.is_alone(asked) {
+                let ways = identities.reach(asked).ways_from(asked, |_| true);
+                let person = BTreeSet::from_iter(ways.into_iter().flatten().chain([asked]));
+                // Each chart with one of the person's numbers is looked at, for a draft.
+                reviewed += LISTINGS_A_DRAFT * self.carriers_around(&person);
+                reached.extend(person.into_iter().filter(|_| order.reviewed.is_none()));
             }
-            let crossing = self
-                .state
-                .crossing(&self.effort, &self.links, asked, &is_erased);
-            // Each chart with one of the person's placeholders is looked at, for a draft.
-            if self.links.has_charts() {
-                let person = self.links.person(asked).into_iter();
-                let numbers = person.flat_map(|chart| self.links.numbers_of(chart));
-                let crowds = numbers.flat_map(|id| self.links.charts_with(id).skip(CARRIERS_MAX));
-                reviewed += crowds.count();
-            }
-            if order.reviewed.is_some() {
-                reviewed += order.identifiers();
-            } else if !reached.contains(&asked) {
-                reached.extend(self.links.reach(asked, |link, _| !link.late));
-                reached.extend(crossing.pairs.into_iter().flatten());
-            }
-            reached.len() + reviewed > CALL_PATIENTS_MAX
+            reached.len() + reviewed > CALL_PATIENTS_MAX || identities.pairs_read() > PAIRS_READ_MAX
         };
         let end = orders.iter().position(is_too_much);
         &orders[..end.map_or(orders.len(), |end| end.max(1))]
@@ -316,16 +310,16 @@ impl EntryBuilder<'_> {
                 "the commitment does not match the roster".into(),
             ));
         }
-        self.charge(
-            quotas,
+        let rivals = self.rivals_among_enrolled(&pseudonyms);
+        let event = Event::Enrol {
             site,
-            Event::Enrol {
-                site,
-                pseudonyms,
-                commitment,
-            },
-            purpose,
-        )
+            pseudonyms,
+            commitment,
+        };
+        self.charge(quotas, site, event, purpose)?;
+        let name = Default::default();
+        self.draft_rivals(crate::Author { site, name }, rivals);
+        Ok(())
     }
 
     fn unenrol(
@@ -459,7 +453,11 @@ impl Call {
             Self::Enrol { pseudonyms, .. }
             | Self::Unenrol { pseudonyms, .. }
             | Self::RestoreRoster { pseudonyms, .. }
-            | Self::Query(Query::Erasures { pseudonyms, .. } | Query::Preview(pseudonyms))
+            | Self::Query(
+                Query::Erasures { pseudonyms, .. }
+                | Query::Preview(pseudonyms)
+                | Query::PreviewApprovals(pseudonyms),
+            )
             | Self::CheckLoad(pseudonyms)
             | Self::Query(
                 Query::Holders(pseudonyms)

@@ -6,7 +6,6 @@
 
 use std::collections::BTreeMap;
 
-use crate::Relation::{Former, Merged, Number, Own};
 use crate::{Asserted, Assertion, Evidence, Pseudonym, Relation, Traits};
 
 /// The time that is assumed of a chart which has none. Once a chart has had a time, no undated version
@@ -113,34 +112,4 @@ pub(super) fn dispute_corrected(
             }
         })
     }))
-}
-
-/// The [time to keep](Evidence::updated_s) with an identifier of the admitted version `new`. That may have
-/// borrowed an earlier version's time, so only the one that it has `stated_s` dates a number.
-pub(super) fn time_of(
-    asserted: &Asserted,
-    before: Option<Evidence>,
-    new: &Assertion,
-    stated_s: Option<u32>,
-) -> Option<u32> {
-    let kept_s = before.and_then(|before| before.updated_s);
-    match (before.map(|before| before.relation), asserted.relation) {
-        (_, Own) => new.updated_s,
-        _ if asserted.is_local => None,
-        (Some(Merged | Former), Merged) | (Some(Number), Number) | (_, Former) => kept_s,
-        (_, Merged) if new.has_assumed_time() => stated_s.and(Some(Evidence::UNKNOWN_S)),
-        _ => stated_s.filter(|&time_s| time_s > LONG_AGO_S),
-    }
-}
-
-/// What to keep of the `new` word on a number, so that it shows for good whether a merge by it was undone.
-pub(super) fn remember_undone_merge(before: Option<Evidence>, mut new: Evidence) -> Evidence {
-    let is_undone = |before: Evidence| {
-        before.updated_s == Some(Evidence::UNKNOWN_S)
-            || before.relation == Merged && new.relation != Merged
-    };
-    if !new.is_local && before.is_some_and(is_undone) {
-        new.updated_s = Some(Evidence::UNKNOWN_S);
-    }
-    new
 }

@@ -26,6 +26,21 @@ impl EntryBuilder<'_> {
         self.name_drafts(pairs.collect(), Position::default());
     }
 
+    /// Names the drafts that the idle numbers of a returned `person` may become. Their ids may be lost.
+    pub(super) fn name_idle_numbers(&mut self, person: &BTreeSet<Pseudonym>) {
+        let identities = self.identities();
+        let pairs = person.iter().flat_map(|&id| {
+            let others = self
+                .links
+                .neighbours(id)
+                .filter(|&other| !self.is_erased(other));
+            others.map(move |other| (id, other))
+        });
+        let idle = pairs.filter(|&(id, other)| identities.is_idle(id, other));
+        let idle = idle.map(|(id, other)| ends(id, other)).collect();
+        self.name_drafts(idle, Position::default());
+    }
+
     /// Gives new ids to some of the drafts whose ids the first vocabulary had given to other drafts before.
     pub(super) fn rename_reused_drafts(&mut self) {
         let mut pairs = BTreeSet::new();
@@ -54,12 +69,15 @@ impl EntryBuilder<'_> {
                 persons.extend(person.iter().map(|&member| (member, Rc::clone(&person))));
             }
             let (person, pair) = (&persons[&erased], self.links.pair(ends));
+            // Idle numbers become drafts one at a time, so no two may share an id.
+            let other = if ends[0] == erased { ends[1] } else { ends[0] };
+            let idle = self.identities().is_idle(erased, other).then_some(other);
             for word in pair.unnamed_lists().filter(|word| word.position > since) {
                 let position = word.position;
                 let draft = self
                     .open_draft_for(word, erased, person, &pairs)
                     .unwrap_or_else(|| {
-                        let id = ids.entry((position, person.first().copied()));
+                        let id = ids.entry((position, person.first().copied(), idle));
                         *id.or_insert_with(|| self.unused_draft_id(position))
                     });
                 let remark = Remark::Drafted { position, draft };

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashMap};
 
 use super::long_linking::LongWork;
 use super::quota::{OVERHEAD_BYTES, Purpose, Quotas};
-use crate::state::{Effort, Graph};
+use crate::state::Graph;
 use crate::{
     Admission, CallId, CopyName, Denial, ErasureRequest, Event, Hello, Incarnation, Millis, Origin,
     PatientLink, Position, Pseudonym, Query, ReceiptKey, Reply, SiteId, State, Subject,
@@ -74,7 +74,6 @@ pub(super) struct EntryBuilder<'a> {
     pub(super) long: LongWork,
     /// See [`Keeping::may_be_resumed`](super::recovery::Keeping::may_be_resumed).
     pub(super) may_be_resumed: bool,
-    pub(super) effort: Effort,
     /// The positions that it has given to drafts as their ids.
     pub(super) draft_ids: BTreeSet<Position>,
     /// The members whose records may be of patients whom only a lost history enrolled, though they
@@ -116,7 +115,6 @@ impl<'a> EntryBuilder<'a> {
             links: state.links().graph(),
             long: LongWork::default(),
             may_be_resumed: true,
-            effort: Effort::default(),
             draft_ids: BTreeSet::new(),
             unnoted: BTreeSet::new(),
             removable: Vec::new(),

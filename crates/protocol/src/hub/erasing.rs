@@ -7,7 +7,7 @@ use itertools::Itertools;
 use super::entry_builder::{EntryBuilder, Outcome, over_quota};
 use super::quota::{Purpose, Quotas};
 use super::recovery::{HeldBack, may_follow_links, parts_completed_first};
-use crate::state::{Crossing, Effort, Graph, ends};
+use crate::state::{Graph, Reached, ends};
 use crate::{
     Author, ErasureOrder, ErasureRequest, Event, LinkRefusal, LogIndex, Origin, PairRemark,
     PatientLink, Position, Pseudonym, Reply, SiteId, Vocabulary,
@@ -22,7 +22,7 @@ const RESOLVED_MAX: usize = 4_096;
 /// again.
 const LISTING_BYTES: usize = 32;
 /// A draft's word and remark take about as many bytes as this many listed identifiers.
-const LISTINGS_A_DRAFT: usize = 8;
+pub(super) const LISTINGS_A_DRAFT: usize = 8;
 
 /// Requests that are about to join the entry.
 #[derive(Default)]
@@ -84,6 +84,14 @@ impl Batch {
         self.listed += person.len();
         self.persons.push(person.into_iter().collect());
     }
+}
+
+/// The steps by which `order` takes what it has `reached`, as far as its review allows.
+fn ways_of(order: &ErasureOrder, reached: &Reached) -> Vec<[Pseudonym; 2]> {
+    let shown = order.reviewed.as_ref();
+    reached.ways_from(order.pseudonym, |id| {
+        shown.is_none_or(|shown| shown.contains(&id))
+    })
 }
 
 impl EntryBuilder<'_> {
@@ -150,13 +158,11 @@ impl EntryBuilder<'_> {
             return Err(Reply::Unavailable(reason.into()));
         }
         let asked = orders.iter().map(|order| order.pseudonym);
-        self.state.read_ahead(asked.clone());
-        let asked = asked.filter(|&id| !self.links.is_alone(id));
-        self.hold_bridges(asked.filter(|&id| !self.is_erased(id)).collect_vec());
+        self.state.read_ahead(asked);
         let position = self.next_position();
         let (mut batch, mut outcome) = (Batch::default(), Ok(()));
         let (mut remarks, mut named_again) = (Vec::new(), Vec::new());
-        let (mut requested, mut contested) = (Vec::new(), Vec::new());
+        let mut persons = Vec::new();
         let (events_before, links_before) = (self.events.len(), self.links.clone());
         for order in orders {
             let mut request = ErasureRequest {
@@ -174,9 +180,9 @@ impl EntryBuilder<'_> {
                         self.take_aliases(&mut batch, order, request);
                     }
                     if may_follow && !earlier.asked && earlier.position == position {
-                        let crossing = self.crossing_as_previewed(&links_before, order);
-                        let person = self.widen_person(&mut batch, order, position, crossing);
-                        contested.push((order, self.rivals_of(order.pseudonym, &person)));
+                        let reached = self.reach_as_previewed(&links_before, order);
+                        let person = self.widen_person(&mut batch, site, order, position, &reached);
+                        persons.push((order, person));
                         remarks.append(&mut batch.remarks);
                     }
                 }
@@ -193,13 +199,12 @@ impl EntryBuilder<'_> {
                         requester: order.requester,
                         erased_with: None,
                     };
-                    let mut crossing = self.crossing_as_previewed(&links_before, order);
-                    if !may_follow && self.links.has_charts() {
-                        crossing
-                            .pairs
-                            .extend(self.crossed_on_the_way_to(order.pseudonym));
+                    let is_alone = self.links.is_alone(order.pseudonym);
+                    if !is_alone {
+                        let reached = self.reach_as_previewed(&links_before, order);
+                        let ways = ways_of(order, &reached);
+                        batch.listed += self.note_reach(site, order, position, &reached, ways);
                     }
-                    batch.listed += self.note_crossing(order, position, crossing);
                     batch.listed += self.note_approval(order, position);
                     batch.open(request, Some(origin));
                     if order.aliases().next().is_some() {
@@ -207,22 +212,15 @@ impl EntryBuilder<'_> {
                         self.take_aliases(&mut batch, order, request);
                         continue;
                     }
-                    if order.approves.is_none() && self.links.has_charts() {
-                        requested.push(order);
+                    if is_alone {
+                        continue;
                     }
-                    let rivals = match self.links.has_charts() {
-                        true => self.rivals_of(order.pseudonym, &self.reach_of(order, position)),
-                        false => Vec::new(),
-                    };
                     // Only the receipt of a linked request keeps its drafts through a lost ledger.
-                    let has_rivals = !rivals.is_empty();
-                    batch.listed += LISTINGS_A_DRAFT * rivals.len();
-                    contested.extend(has_rivals.then_some((order, rivals)));
+                    batch.requests[index].linked = true;
                     if !may_follow {
                         // This leaves it to `resolve_persons`. What it will follow is noted now,
                         // since the ledger may be lost as soon as the request has a copy.
-                        batch.requests[index].linked =
-                            has_rivals || self.links.person(order.pseudonym).len() > 1;
+                        persons.push((order, self.reach_of(order, position)));
                         let mut trial = Batch::default();
                         trial.push(request);
                         self.follow_links(&mut trial, order.pseudonym, &[]);
@@ -230,28 +228,17 @@ impl EntryBuilder<'_> {
                         remarks.extend(trial.remarks);
                         continue;
                     }
-                    if !has_rivals && self.links.is_alone(order.pseudonym) {
-                        continue;
-                    }
                     let reviewed = order.reviewed.as_deref().unwrap_or_default();
                     let person = self.follow_links(&mut batch, order.pseudonym, reviewed);
-                    if person.len() > 1 || has_rivals {
-                        batch.requests[index].linked = true;
-                        batch.add_person(person);
-                    }
+                    batch.listed += LISTINGS_A_DRAFT * self.carriers_around(&person);
+                    persons.push((order, person.clone()));
+                    batch.add_person(person);
                     // One holder's receipt may be all that returns, and must then lead to the others.
                     batch.listed += batch.remarks.len();
                     remarks.append(&mut batch.remarks);
                 }
             }
         }
-        let opened = BTreeSet::from_iter(
-            batch
-                .opened
-                .iter()
-                .copied()
-                .filter(|_| !requested.is_empty()),
-        );
         let erased = batch.opened.clone();
         if let Err(refusal) = self.commit(Some(quotas), site, batch, false) {
             self.events.truncate(events_before);
@@ -259,26 +246,9 @@ impl EntryBuilder<'_> {
             return Err(refusal);
         }
         self.restore_links(remarks, Vec::new());
-        for (order, mut rivals) in contested {
-            let name = order.requester;
-            // A later order may have taken the number, whose own pairs are then the drafts.
-            rivals.retain(|rivals| !self.is_erased(rivals.number));
-            self.draft_rivals(Author { site, name }, rivals);
-        }
-        for order in orders.iter().filter(|order| order.approves.is_some()) {
-            // The pairs of a number that was erased before are drafts of their own by now.
-            let request = self.erasing.get(&order.pseudonym);
-            if request.is_some_and(|request| request.position == position) {
-                let name = order.requester;
-                self.settle_number(Author { site, name }, order.pseudonym);
-            }
-        }
-        for order in requested {
-            let name = order.requester;
-            let person = self
-                .links
-                .walk(order.pseudonym, |_, to| opened.contains(&to));
-            self.draft_spared_charts(Author { site, name }, &person, |id| opened.contains(&id));
+        for (order, person) in persons {
+            let (name, is_request) = (order.requester, order.approves.is_none());
+            self.question_carriers(Author { site, name }, order.pseudonym, &person, is_request);
         }
         for (order, is_first_time) in named_again {
             let name = order.requester;
@@ -329,15 +299,14 @@ impl EntryBuilder<'_> {
     }
 
     /// Judges the charts around one order of a call as its preview did, which knew nothing of the others.
-    /// The call has been cut down to the orders that one entry has the effort for.
-    fn crossing_as_previewed(&self, links_before: &Graph, order: &ErasureOrder) -> Crossing {
-        let is_erased = |id| self.is_erased(id);
-        self.state.crossing(
-            &Effort::default(),
-            links_before,
-            order.pseudonym,
-            &is_erased,
-        )
+    fn reach_as_previewed(&self, links_before: &Graph, order: &ErasureOrder) -> Reached {
+        let identities = self
+            .state
+            .identities_in(links_before.clone(), Some(&self.erasing));
+        match order.approves {
+            Some(_) => identities.reach_of_approval(order.pseudonym),
+            None => identities.reach(order.pseudonym),
+        }
     }
 
     /// An earlier order of the same call has taken the identifier of `order` along. Erases what only
@@ -345,16 +314,17 @@ impl EntryBuilder<'_> {
     fn widen_person(
         &mut self,
         batch: &mut Batch,
+        site: SiteId,
         order: &ErasureOrder,
         position: Position,
-        mut crossing: Crossing,
+        reached: &Reached,
     ) -> BTreeSet<Pseudonym> {
         let is_new = |ends: &[Pseudonym; 2]| !ends.iter().all(|end| batch.latest.contains_key(end));
-        crossing.pairs.retain(is_new);
-        if crossing.pairs.is_empty() {
+        let ways = Vec::from_iter(ways_of(order, reached).into_iter().filter(is_new));
+        if ways.is_empty() {
             return BTreeSet::new();
         }
-        batch.listed += self.note_crossing(order, position, crossing);
+        batch.listed += self.note_reach(site, order, position, reached, ways);
         let reviewed = order.reviewed.as_deref().unwrap_or_default();
         let person = self.follow_links(batch, order.pseudonym, reviewed);
         batch.add_person(person.clone());
@@ -492,7 +462,7 @@ impl EntryBuilder<'_> {
             } else if seen.contains(&pseudonym) || self.state.awaits_other_stay(pseudonym) {
                 continue;
             }
-            self.hold_bridges([pseudonym]);
+            self.stop_at_guesses(pseudonym, erasure.position, true);
             let mut batch = Batch::default();
             let person = match pseudonym.is_stay() {
                 true => self.state.stay_and_aliases(pseudonym),
@@ -500,16 +470,16 @@ impl EntryBuilder<'_> {
             };
             seen.extend(person.iter().copied());
             if may_follow || batch.requests.is_empty() {
-                let rivals = self.rivals_of(pseudonym, &person);
                 // Each erasure takes the first person that lists it.
                 batch.persons = parts_completed_first(self.state, pseudonym, &person);
-                batch.add_person(person);
+                batch.add_person(person.clone());
                 let erased = batch.opened.clone();
                 // No erasure waits for quota, and only links that were paid for lead here.
                 _ = self.commit(None, erasure.taken_at, batch, self.state.epoch() > 0);
                 // Charts may have come while the request was lost or held back.
                 let (site, name) = (erasure.asked_at, erasure.requester.unwrap_or_default());
-                self.draft_rivals(Author { site, name }, rivals);
+                self.question_carriers(Author { site, name }, pseudonym, &person, false);
+                self.name_idle_numbers(&person);
                 self.name_drafts_around(&erased);
             } else {
                 let taken = batch.requests.iter().map(|request| request.pseudonym);

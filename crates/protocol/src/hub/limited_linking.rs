@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use itertools::Itertools;
 
 use super::entry_builder::EntryBuilder;
-use crate::state::{Graph, Pair, ends, remarks_on_bridge};
+use crate::state::{Graph, Pair, ends};
 use crate::{Author, LinkState, PERSON_IDENTIFIERS_MAX, PatientLink, Pseudonym};
 
 /// The most identifiers that all hospitals' links may join together. The leader walks through a
@@ -53,13 +53,11 @@ impl EntryBuilder<'_> {
         pseudonym: Pseudonym,
     ) -> BTreeSet<Pseudonym> {
         if !sender.is_limited {
-            let crossed = self
-                .state
-                .crossing(&self.effort, graph, pseudonym, &|id| self.is_erased(id))
-                .pairs;
-            return graph.reach_with_numbers(pseudonym, |link, _| {
-                !link.is_suggestion() || crossed.contains(&link.ends)
-            });
+            let identities = self.state.identities_in(graph.clone(), Some(&self.erasing));
+            let ways = identities.reach(pseudonym).ways_from(pseudonym, |_| true);
+            let mut person = graph.reach(pseudonym, |link, _| !link.is_suggestion());
+            person.extend(ways.into_iter().map(|[_, to]| to));
+            return person;
         }
         let is_ours = |site| self.state.is_same_hospital(site, sender.author.site);
         let is_our_chart = |id| self.state.erasures().waiting_for(id).any(is_ours);
@@ -205,25 +203,5 @@ impl EntryBuilder<'_> {
         let words = named.into_iter().flat_map(on_pair);
         let own = words.filter(|word| self.may_cancel(sender, word));
         own.unique_by(|word| (word.ends, word.list.hash)).collect()
-    }
-
-    /// Sees to it that the erasures of these identifiers follow no limited link that joins charts of
-    /// other hospitals.
-    pub(super) fn hold_bridges(&mut self, erased: impl IntoIterator<Item = Pseudonym>) {
-        let mut judged = BTreeSet::new();
-        for start in erased {
-            if judged.contains(&start) {
-                continue;
-            }
-            let (bridges, person) = self.state.bridges(&self.links, start, &BTreeSet::new());
-            judged.extend(person);
-            let is_open = |ends: &[Pseudonym; 2]| !ends.iter().all(|&end| self.is_erased(end));
-            let pairs = bridges.into_iter().filter(is_open);
-            let remarks = pairs.flat_map(|ends| remarks_on_bridge(&self.links.pair(ends)));
-            let remarks = remarks.collect_vec();
-            if !remarks.is_empty() {
-                self.restore_links(remarks, Vec::new());
-            }
-        }
     }
 }

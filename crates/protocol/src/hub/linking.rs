@@ -272,6 +272,10 @@ impl<'a> EntryBuilder<'a> {
             return refuse(row, LinkRefusal::TooMany);
         }
         self.commit_links(quotas, sender.author.site, attempt, purpose)?;
+        if sender.is_limited {
+            self.question_late_carriers(&reply.links);
+        }
+        self.report_drafts_by_numbers(sender, &mut reply);
         Ok(reply)
     }
 

@@ -134,7 +134,7 @@ impl EntryBuilder<'_> {
                 _ => change.pseudonyms(),
             },
             Call::Erase(orders) => orders.iter().map(|order| order.pseudonym).collect(),
-            Call::Query(Query::Preview(ids)) => ids.clone(),
+            Call::Query(Query::Preview(ids) | Query::PreviewApprovals(ids)) => ids.clone(),
             Call::Query(Query::Withdrawn(pairs)) => pairs.concat(),
             _ => return true,
         })
@@ -168,6 +168,7 @@ impl EntryBuilder<'_> {
     /// Returns whether the entry had room for all of `rows`.
     fn write_rows(&mut self, mut rows: impl Iterator<Item = Position>) -> bool {
         let (mut attempt, mut written) = (self.attempt(), Vec::new());
+        let mut of_feeds = Vec::new();
         let has_all = rows.all(|position| {
             if self.long.rows.contains(&position) {
                 return true;
@@ -190,6 +191,9 @@ impl EntryBuilder<'_> {
                 // The only refusal is of a pair that is full, whose ends the row joins by other pairs.
                 _ => _ = self.link_row(&mut attempt, &mut reply, row, links),
             }
+            if terms.is_limited && terms.state != LinkState::Withdrawn {
+                of_feeds.extend(reply.links);
+            }
             self.long.pairs += LinkChange::links_in(&list).max(1);
             self.long.rows.insert(position);
             written.push(position);
@@ -197,6 +201,7 @@ impl EntryBuilder<'_> {
         });
         if !written.is_empty() {
             self.add_attempt(attempt);
+            self.question_late_carriers(&of_feeds);
             self.events.push(Event::RowsWritten(written));
         }
         has_all
@@ -224,6 +229,8 @@ impl EntryBuilder<'_> {
         if state == LinkState::Withdrawn {
             reply.withdraws = true;
             reply.still_linked = self.still_linked(sender, lists.iter().map(Vec::as_slice));
+        } else {
+            self.report_drafts_by_numbers(sender, &mut reply);
         }
         reply
     }

@@ -11,7 +11,6 @@
 mod asserting;
 mod calls;
 mod chart_versions;
-mod contested_numbers;
 mod depot;
 mod draft_ids;
 mod election;
@@ -30,8 +29,10 @@ mod output;
 mod overlap;
 mod owed_transfer;
 mod pace;
+mod questions;
 mod quota;
 mod reach;
+mod reaching;
 mod reconfiguring;
 mod recovery;
 mod relay;

@@ -59,10 +59,11 @@ impl EntryBuilder<'_> {
             self.events.push(Event::WereHeld(held));
         }
         self.restore_rows(rows);
-        self.restore_links(remarks, links);
+        self.restore_links(remarks, links.clone());
         ended.retain(|&last| !state.long_requests().has_ended(last));
         self.events.extend(ended.into_iter().map(Event::RowsEnded));
         let latest = self.restore_accounts(site, &accounts)?;
+        self.question_late_carriers(&links);
         completions.retain(|completion| self.lacks_completion(&latest, completion));
         if !completions.is_empty() {
             self.events.push(Event::WereComplete(completions));

@@ -18,6 +18,36 @@ impl Pair {
         })
     }
 
+    /// What hospitals say of one end as a chart and the other as its number, if that surely stands.
+    pub(super) fn carriers(&self) -> Vec<Carrier> {
+        let word = self.words().first().filter(|_| self.is_surely_carried());
+        let all = word
+            .into_iter()
+            .flat_map(|word| self.evidence().map(|said| Carrier::new(word.ends, said)));
+        all.collect()
+    }
+
+    /// Whether one end is a chart that surely has the other now.
+    pub(crate) fn is_carried_now(&self) -> bool {
+        self.carriers()
+            .iter()
+            .any(|said| !said.is(Relation::Former))
+    }
+
+    /// Whether its last sender has taken it back. That is no officer's decision on a draft.
+    pub(super) fn is_withdrawn(&self) -> bool {
+        self.summary().is_some_and(|word| {
+            word.state == LinkState::Withdrawn
+                || word.state == LinkState::Cancelled && self.is_limited(&word)
+        })
+    }
+
+    /// Whether the last word of its senders and officers is that the two ends are not one person.
+    pub(super) fn is_parted(&self) -> bool {
+        let summary = self.clone().without_question().summary();
+        summary.is_some_and(|word| !word.holds())
+    }
+
     /// The word that one end carries the other, unless somebody has withdrawn or cancelled it.
     pub(crate) fn carried(&self) -> Option<PatientLink> {
         self.standing()

@@ -70,10 +70,20 @@ impl State {
         })
     }
 
-    /// The same, unless the erasure has yet to cross `link` by itself. Only these are shown.
+    /// The same, if it is shown to somebody.
     pub(crate) fn as_draft(&self, link: PatientLink) -> Option<WaitingLink> {
         self.as_waiting(link)
-            .filter(|each| !self.is_yet_to_cross(each.erased, each.waiting().pseudonym))
+            .filter(|each| self.is_draft(each.erased, each.waiting().pseudonym))
+    }
+
+    /// Whether the pair of `erased` and an `other` identifier, which is not erased, needs a decision.
+    pub(super) fn is_draft(&self, erased: Pseudonym, other: Pseudonym) -> bool {
+        !self.is_yet_to_cross(erased, other) && !self.is_idle(erased, other)
+    }
+
+    /// See [`Identities::is_idle`](super::Identities::is_idle).
+    fn is_idle(&self, erased: Pseudonym, other: Pseudonym) -> bool {
+        self.vocabulary >= Vocabulary::THIRD && self.lasting_identities().is_idle(erased, other)
     }
 
     /// If `link` waits, shows its draft at the sites that sent it, and at the one that took the erased
@@ -86,8 +96,14 @@ impl State {
             if self.vocabulary == Vocabulary::FIRST {
                 self.links.reopen_draft(link);
             }
-            if self.as_draft(link).is_some() && self.draft_ids.get(link.position).is_none() {
+            self.set_aside.has_waited = true;
+            let (erased, other) = (waiting.erased, waiting.waiting().pseudonym);
+            if !self.is_yet_to_cross(erased, other) && self.draft_ids.get(link.position).is_none() {
                 self.draft_ids.insert(link.position, false);
+            }
+            // Most erased charts leave an idle number, and every list of drafts would have to pass them all.
+            if self.is_idle(erased, other) {
+                return;
             }
             for site in pair.senders(link).chain([waiting.asked_at]) {
                 self.drafts.insert(key(site, link), ());
@@ -164,6 +180,16 @@ impl State {
         for link in new {
             self.file_draft(after, link);
         }
+    }
+
+    /// False only if no link has ever had exactly one erased end.
+    pub(crate) fn has_waiting_pairs(&self) -> bool {
+        self.set_aside.has_waited
+    }
+
+    /// The same, or if no feed has ever sent a link.
+    pub(crate) fn may_have_waiting_feed_links(&self) -> bool {
+        self.has_waiting_pairs() && self.links.graph().may_have_limited()
     }
 
     /// The ends of every link that waits. A pair may come more than once.

@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use super::outlooks::Holds;
 use super::previews::Remainders;
 use super::{Hold, Located, State};
-use crate::{Claim, Finding, LogIndex, Pseudonym, SiteId};
+use crate::{Claim, Finding, LogIndex, Pseudonym, SiteId, Vocabulary};
 
 impl Holds<'_> {
     /// Why `erased` cannot be said to have taken the step that its holders `claim`.
@@ -69,11 +69,13 @@ impl State {
         let mut seen = BTreeSet::new();
         for id in self.erasures.news_for_held() {
             if !seen.contains(&id) {
-                seen.extend(self.possible_matches(id).erased);
+                seen.extend(self.erased_around(id));
             }
         }
-        let across = self.matched_across_drafts(&seen).into_iter();
-        seen.extend(across.filter(|&id| self.erasures.hold_of(id).is_some()));
+        if self.vocabulary < Vocabulary::THIRD {
+            let across = self.matched_across_drafts(&seen).into_iter();
+            seen.extend(across.filter(|&id| self.erasures.hold_of(id).is_some()));
+        }
         let due = self.erasures.take_due(seen);
         let (mut holds, mut remainders) = (Holds::new(self), Remainders::new(self));
         let mut held = Vec::new();

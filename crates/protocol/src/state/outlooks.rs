@@ -1,13 +1,20 @@
-//! What is left to do for an erased person, and for the likely matches around it.
+//! What is left to do for an erased person, and for the charts around it that may be the same person's.
+//!
+//! The [last steps](super::last_steps) of an erasure wait for every such chart that nothing shows to be a
+//! stranger's: for the decision if it is in a draft and has records, and for its holders if another request
+//! has erased it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::rc::Rc;
 
-use super::likely_matches::LikelyMatches;
-use super::{Effort, State};
-use crate::{Claim, Pseudonym, SiteId};
+use itertools::Itertools;
 
-/// What is left to do for a person, and for the [likely matches](super::likely_matches) around it.
+use super::{Graph, Identities, State, legacy};
+use crate::{Claim, PERSON_IDENTIFIERS_MAX, Pseudonym, Relation, SiteId, Traits, Vocabulary};
+
+/// Among more erased identifiers than this, as around a placeholder, nobody is ruled out as a stranger.
+const COMPARED_MAX: usize = 8 * PERSON_IDENTIFIERS_MAX;
+
 pub(super) struct Outlook {
     pub(super) awaits_draft: bool,
     /// The most that the holders of every one of them have done.
@@ -16,75 +23,125 @@ pub(super) struct Outlook {
     awaited: BTreeSet<SiteId>,
 }
 
+/// The traits that some charts state, by the number with which they are hashed.
+pub(super) struct Stated(HashMap<Pseudonym, Vec<Traits>>);
+
+impl Stated {
+    /// All that hospitals have said of these charts, except where a chart's own versions disagree, or
+    /// where it names a merge. A hospital may well merge two charts that contradict each other.
+    pub(super) fn of<'a>(graph: &Graph, charts: impl IntoIterator<Item = &'a Pseudonym>) -> Self {
+        let said = charts.into_iter().flat_map(|&chart| {
+            let numbers = graph.numbers_of(chart);
+            numbers.flat_map(move |number| graph.said_of(chart, number))
+        });
+        let said = said.filter(|carrier| !carrier.is_disputed() && !carrier.is(Relation::Merged));
+        let traits = said.map(|carrier| (carrier.number, carrier.evidence.traits));
+        Self(traits.into_group_map())
+    }
+
+    /// Whether `test` holds for any two that can be compared.
+    fn any(&self, other: &Self, test: fn(Traits, Traits) -> bool) -> bool {
+        other.0.iter().any(|(number, theirs)| {
+            let ours = self.0.get(number).into_iter().flatten();
+            ours.cartesian_product(theirs)
+                .any(|(&own, &their)| test(own, their))
+        })
+    }
+
+    pub(super) fn agrees_with(&self, other: &Self) -> bool {
+        self.any(other, Traits::agree_on_birth)
+    }
+
+    /// A person may have charts that contradict each other, so one that agrees is enough.
+    pub(super) fn rules_out(&self, other: &Self) -> bool {
+        self.any(other, Traits::surely_differ) && !self.agrees_with(other)
+    }
+}
+
 /// Finds the holds of many erasures, and looks at each person only once.
 pub(super) struct Holds<'a> {
     pub(super) state: &'a State,
-    effort: Effort,
     pub(super) has_unsure_member: bool,
+    identities: Identities<'a>,
     outlooks: BTreeMap<Pseudonym, Rc<Outlook>>,
-    widest: BTreeMap<Pseudonym, Rc<Outlook>>,
+    earlier: Option<legacy::Outlooks<'a>>,
 }
 
 impl<'a> Holds<'a> {
     pub(super) fn new(state: &'a State) -> Self {
         Self {
             state,
-            effort: Effort::default(),
             has_unsure_member: !state.unsure_members().is_empty(),
+            identities: state.lasting_identities(),
             outlooks: BTreeMap::new(),
-            widest: BTreeMap::new(),
+            earlier: (state.vocabulary < Vocabulary::THIRD).then(|| legacy::Outlooks::new(state)),
         }
     }
 
-    /// The hospitals that the person of `erased`, or any of its likely matches, waits for.
+    /// The hospitals that the person of `erased`, or any chart that may be that person's, waits for.
     pub(super) fn awaited(&mut self, erased: Pseudonym) -> BTreeSet<SiteId> {
         let outlook = self.outlook(erased);
         outlook.map_or_else(BTreeSet::new, |outlook| outlook.awaited.clone())
     }
 
     pub(super) fn outlook(&mut self, erased: Pseudonym) -> Option<Rc<Outlook>> {
-        let state = self.state;
-        if let Some(known) = self.outlooks.get(&erased) {
+        let (state, graph) = (self.state, &self.identities.graph);
+        if let Some(earlier) = &mut self.earlier {
+            return earlier.outlook(erased);
+        } else if let Some(known) = self.outlooks.get(&erased) {
             return Some(Rc::clone(known));
         }
         state.links.neighbours(erased).next()?;
-        let person = state.erased_with(erased);
-        let widest = self.widest_outlook(erased);
-        let is_settled = !widest.awaits_draft && widest.reached == Some(Claim::Retrained);
-        let mut around = person.iter().flat_map(|&id| state.links.neighbours(id));
-        let outlook = if is_settled || around.all(|id| person.contains(&id)) {
-            widest
-        } else {
-            let likely = self.effort.search(&state.links.graph(), |graph| {
-                state.likely_matches(graph, erased, &person, self.has_unsure_member)
-            });
-            likely.map_or(widest, |likely| state.outlook_of(&likely))
+        let around = state.erased_around(erased);
+        let person = match around.len() > COMPARED_MAX {
+            true => around,
+            false => state.erased_with(erased),
         };
-        let shared = person.into_iter().map(|id| (id, Rc::clone(&outlook)));
+        let own = std::cell::LazyCell::new(|| Stated::of(graph, &person));
+        let is_stranger = |charts: &BTreeSet<Pseudonym>| {
+            person.len() <= COMPARED_MAX && own.rules_out(&Stated::of(graph, charts))
+        };
+        let mut waiting = Vec::new();
+        let alike = graph.search(erased, |from, to, joins| {
+            if state.erasures.locate(to).is_none() {
+                waiting.push((from, to));
+                return false;
+            }
+            joins || !is_stranger(&[to].into())
+        });
+        let awaits_draft = waiting.into_iter().any(|(from, to)| {
+            let drafted = self.identities.person(to);
+            let is_held = |&id: &Pseudonym| state.erasures.waiting_for(id).next().is_some();
+            // A link is somebody's word, which only an officer can overrule.
+            let is_linked = || self.identities.pair(from, to).has_link();
+            (self.has_unsure_member || drafted.ids.iter().any(is_held))
+                && !self.identities.is_idle(from, to)
+                && (is_linked() || !is_stranger(&drafted.ids))
+        });
+        let outlook = state.outlook_of(&alike, awaits_draft);
+        let shared = person.iter().map(|&id| (id, Rc::clone(&outlook)));
         self.outlooks.extend(shared);
         Some(outlook)
-    }
-
-    /// The outlook if nobody is ruled out as a stranger. It counts where that takes too much work.
-    fn widest_outlook(&mut self, erased: Pseudonym) -> Rc<Outlook> {
-        if !self.widest.contains_key(&erased) {
-            let possible = self.state.possible_matches(erased);
-            let outlook = self.state.outlook_of(&possible);
-            let ids = possible.erased.into_iter();
-            self.widest.extend(ids.map(|id| (id, Rc::clone(&outlook))));
-        }
-        Rc::clone(&self.widest[&erased])
     }
 }
 
 impl State {
-    fn outlook_of(&self, matches: &LikelyMatches) -> Rc<Outlook> {
+    /// The erased identifiers that any pairs join to `erased`, whether or not they are strangers'.
+    pub(super) fn erased_around(&self, erased: Pseudonym) -> BTreeSet<Pseudonym> {
+        let graph = self.links.graph();
+        graph.search(erased, |_, to, _| self.erasures.locate(to).is_some())
+    }
+
+    pub(super) fn outlook_of(
+        &self,
+        erased: &BTreeSet<Pseudonym>,
+        awaits_draft: bool,
+    ) -> Rc<Outlook> {
         let reached = |&member: &Pseudonym| match self.earlier_completion(member) {
             Some(_) => Some(Claim::Retrained),
             None => self.erasures.claim_of_all_holders(member),
         };
-        let behind = matches
-            .erased
+        let behind = erased
             .iter()
             .filter(|id| reached(id) != Some(Claim::Retrained));
         let erasures = &self.erasures;
@@ -92,8 +149,8 @@ impl State {
             |&id: &Pseudonym| erasures.waiting_for(id).chain(erasures.unknown_holders(id));
         Rc::new(Outlook {
             awaited: behind.flat_map(holders).collect(),
-            awaits_draft: matches.awaits_draft,
-            reached: matches.erased.iter().map(reached).min().flatten(),
+            awaits_draft,
+            reached: erased.iter().map(reached).min().flatten(),
         })
     }
 }

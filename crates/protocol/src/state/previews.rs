@@ -5,9 +5,8 @@ use std::rc::Rc;
 
 use itertools::Itertools;
 
-use super::limited_links::LastPerson;
 use super::outlooks::Holds;
-use super::{Carrier, Effort, Erasure, Hold, Located, State, ends};
+use super::{Carrier, Erasure, Hold, Identities, Located, Reached, State, ends};
 use crate::{
     Author, DRAFTS_NAMED_MAX, Finding, LinkState, ListMark, PatientLink, Preview, Pseudonym,
     Relation, Remainder, SiteId, Tag, Vocabulary,
@@ -122,14 +121,17 @@ impl<'a> Remainders<'a> {
         let (mut drafts, mut unfinished) = (Vec::new(), Vec::new());
         let erased = links.graph().search(pseudonym, |from, to, _| {
             let is_erased = erasures.get(to).is_some();
-            if !is_erased && !self.state.is_yet_to_cross(from, to) {
+            if !is_erased && self.state.is_draft(from, to) {
                 drafts.extend(
                     links
                         .pair(ends(from, to))
                         .lists_in_drafts()
                         .map(|link| link.position),
                 );
-            } else if !is_erased && erasures.is_complete(from) {
+            } else if !is_erased
+                && erasures.is_complete(from)
+                && self.state.is_yet_to_cross(from, to)
+            {
                 // A recovery has brought this link back, and the leader has yet to follow it.
                 unfinished.push(to);
             }
@@ -165,12 +167,23 @@ impl State {
 
     /// What erasing each of these now would find, or each of the first ones if their persons are large.
     pub fn previews(&self, pseudonyms: &[Pseudonym]) -> Vec<Preview> {
-        let (mut remainders, mut work) = (Remainders::new(self), 0);
-        let (effort, mut last) = (Effort::default(), LastPerson::default());
-        let preview = |&pseudonym| {
-            let has_room = work < PREVIEW_WORK_MAX && !effort.is_low();
-            has_room
-                .then(|| self.preview(&effort, pseudonym, &mut remainders, &mut last, &mut work))
+        self.previews_by(pseudonyms, |identities, id| identities.reach(id))
+    }
+
+    /// The same for approving the drafts in which they wait.
+    pub fn previews_of_approvals(&self, waiting: &[Pseudonym]) -> Vec<Preview> {
+        self.previews_by(waiting, |identities, id| identities.reach_of_approval(id))
+    }
+
+    fn previews_by(
+        &self,
+        pseudonyms: &[Pseudonym],
+        reach: fn(&Identities, Pseudonym) -> Reached,
+    ) -> Vec<Preview> {
+        let (identities, mut remainders, mut work) = (self.identities(), Remainders::new(self), 0);
+        let preview = |&id| {
+            let has_room = work + identities.pairs_read() < PREVIEW_WORK_MAX;
+            has_room.then(|| self.preview(id, reach(&identities, id), &mut remainders, &mut work))
         };
         pseudonyms.iter().map_while(preview).collect()
     }
@@ -203,35 +216,30 @@ impl State {
 
     fn preview(
         &self,
-        effort: &Effort,
         asked: Pseudonym,
+        reached: Reached,
         remainders: &mut Remainders,
-        last: &mut LastPerson,
         work: &mut usize,
     ) -> Preview {
-        let is_erased = |pseudonym| self.erasures.get(pseudonym).is_some();
-        let mut linked = Vec::new();
-        let (bridges, judged) = self.written_bridges(asked, last);
-        let graph = self.graph_without(&bridges);
-        let crossing = self.crossing(effort, &graph, asked, &is_erased);
-        *work += judged
-            .iter()
-            .flat_map(|&end| self.links.neighbours(end))
-            .count();
-        let around = graph.reach_with_numbers(asked, |link, to| {
-            let from = link.other_end(to).pseudonym;
-            let leads_on = !link.late && !crossing.bridges.contains(&link.ends)
-                || crossing.pairs.contains(&link.ends);
-            let is_followed = leads_on && !is_erased(from) && !is_erased(to);
-            if is_followed {
-                linked.push((link.other_end(from), link.author));
-            }
-            is_followed || is_erased(to)
+        let (graph, is_erased) = (self.links.graph(), |id| self.erasures.get(id).is_some());
+        let ways = match is_erased(asked) {
+            true => Vec::new(),
+            false => reached.ways_from(asked, |_| true),
+        };
+        let taken = ways.iter().filter(|&&[_, to]| !is_erased(to));
+        let linked = taken.filter_map(|&[from, to]| {
+            let word = reached.word_for(ends(from, to), to);
+            let word = word.or_else(|| graph.get(ends(from, to)))?;
+            Some((word.identifier(to), word.author))
         });
+        let linked = linked.collect_vec();
+        let own = BTreeSet::from_iter(ways.iter().map(|&[_, to]| to).chain([asked]));
         // An erased chart that only shares a number leads to the drafts, but may be a stranger's.
-        let person = self.links.graph().search(asked, |from, to, joins| {
-            around.contains(&to) && (joins || !is_erased(from) && !is_erased(to))
-        });
+        let (mut person, mut around) = (own.clone(), own.clone());
+        for &id in own.iter().filter(|&&id| !graph.is_alone(id)) {
+            person.extend(graph.walk(id, |_, to| is_erased(to) && !person.contains(&to)));
+            around.extend(graph.search(id, |_, to, _| is_erased(to) && !around.contains(&to)));
+        }
         *work += 1 + around
             .iter()
             .flat_map(|&end| self.links.neighbours(end))

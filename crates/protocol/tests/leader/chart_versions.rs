@@ -2,7 +2,7 @@
 
 use tamsin_protocol::*;
 
-use crate::charts::{UNSTATED, assertion, id, with_charts};
+use crate::charts::{UNSTATED, assertion, with_charts};
 use crate::script::Script;
 
 /// Chart 10 carries the number 1. Chart 20 comes in these versions: a time, a year of birth and numbers.
@@ -27,7 +27,7 @@ fn only_a_later_version_brings_back_a_number_that_a_dated_chart_has_lost() {
     let resent_at = |time| after(&[(None, 50, &[1]), (Some(1), 50, &[2]), (time, 50, &[1])]);
     resent_at(None).check_erasing(10, &[10], &[20]);
     resent_at(Some(1)).check_erasing(10, &[10], &[20]);
-    resent_at(Some(2)).check_erasing(10, &[10, 20], &[2]);
+    resent_at(Some(2)).check_erasing(10, &[10, 20], &[]);
 }
 
 #[test]
@@ -41,7 +41,7 @@ fn an_undated_version_takes_a_number_away_and_replaces_another_undated_one() {
 fn an_undated_version_does_not_undo_a_dated_correction_of_the_date_of_birth() {
     for born in [50, UNSTATED] {
         let wrong = (None, born, &[1][..]);
-        after(&[wrong, (Some(1), 90, &[1]), wrong, wrong]).check_erasing(10, &[10], &[1, 20]);
+        after(&[wrong, (Some(1), 90, &[1]), wrong, wrong]).check_erasing(10, &[10], &[20]);
     }
 }
 
@@ -59,71 +59,13 @@ fn a_correction_with_the_same_time_takes_the_wrong_number_away() {
 fn a_chart_with_disputed_traits_still_puts_its_twin_in_doubt() {
     let mut script = after(&[(Some(1), 50, &[]), (None, UNSTATED, &[1])]);
     script.chart(21, 50, &[1]);
-    script.check_erasing(10, &[10], &[1, 20, 21]);
-}
-
-/// Chart 10 is erased, and then comes in these versions: a time, and what it says of the stranger's chart 11.
-/// Returns whether the last reply lets its sender erase the stranger unseen.
-fn offers_stranger_after(versions: &[(Option<u32>, Option<Relation>)]) -> bool {
-    let mut script = with_charts(&[(10, 50, &[1]), (11, 90, &[2])]);
-    script.check_erasing(10, &[10], &[]);
-    let send = |&(updated_s, relation): &(_, Option<_>)| {
-        let named = Vec::from_iter(relation.map(|_| 11));
-        let chart = assertion(10, 50, &named, relation.unwrap_or(Relation::Number));
-        script.send_chart(Assertion { updated_s, ..chart }, false)
-    };
-    let replies = Vec::from_iter(versions.iter().map(send));
-    !replies.last().unwrap().waiting.is_empty()
-}
-
-#[test]
-fn correcting_an_erased_charts_merge_approves_nothing() {
-    let merged = Some(Relation::Merged);
-    assert!(offers_stranger_after(&[(Some(1), merged)]));
-    assert!(!offers_stranger_after(&[
-        (Some(1), merged),
-        (Some(2), None)
-    ]));
-    assert!(!offers_stranger_after(&[(None, merged), (None, None)]));
-}
-
-#[test]
-fn an_outdated_version_of_an_erased_chart_approves_nothing() {
-    let versions = [(Some(2), Some(Relation::Merged)), (Some(1), None)];
-    assert!(!offers_stranger_after(&versions));
-}
-
-#[test]
-fn a_dated_chart_under_an_erased_number_does_not_claim_it() {
-    let mut script = with_charts(&[(10, 50, &[1])]);
-    script.check_erasing(10, &[10], &[]);
-    let chart = Assertion {
-        updated_s: Some(1),
-        ..assertion(1, 90, &[], Relation::Number)
-    };
-    let change = LinkChange::new(Tag::default(), LinkAction::Assert(vec![chart]));
-    script.call(2, Call::Link(change));
-    assert_eq!(script.enrol(2, id(1)), Some(Reply::Unclaimed(vec![id(1)])));
-}
-
-#[test]
-fn an_older_version_of_an_erased_chart_replaces_no_newer_one() {
-    let (merged, former) = (Some(Relation::Merged), Some(Relation::Former));
-    assert!(!offers_stranger_after(&[
-        (Some(2), None),
-        (Some(1), merged)
-    ]));
-    assert!(!offers_stranger_after(&[(Some(2), former), (None, merged)]));
-    assert!(offers_stranger_after(&[
-        (Some(2), former),
-        (Some(3), merged)
-    ]));
+    script.check_erasing(10, &[10], &[20, 21]);
 }
 
 #[test]
 fn a_date_of_birth_that_the_same_version_no_longer_states_confirms_nothing() {
     let versions = [(Some(1), 50, &[1][..]), (Some(1), UNSTATED, &[1])];
-    after(&versions).check_erasing(10, &[10], &[1, 20]);
+    after(&versions).check_erasing(10, &[10], &[20]);
 }
 
 /// Sends a version of chart 20 whose time is only assumed.
@@ -156,7 +98,7 @@ fn an_assumed_time_undoes_no_dated_correction_of_the_date_of_birth() {
     let mut script = after(&[(None, 50, &[1]), (Some(1), 90, &[1])]);
     send_assumed(&mut script, 2, 50, &[1]);
     send_assumed(&mut script, 3, 50, &[1]);
-    script.check_erasing(10, &[10], &[1, 20]);
+    script.check_erasing(10, &[10], &[20]);
 }
 
 #[test]

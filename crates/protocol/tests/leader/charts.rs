@@ -122,15 +122,28 @@ pub fn with_charts(charts: &[(u8, u8, &[u8])]) -> Script {
 const MISTYPED: [(u8, u8, &[u8]); 3] = [(10, 50, &[1]), (20, 90, &[1, 2]), (30, 50, &[1])];
 
 #[test]
-fn an_erasure_crosses_to_the_matching_chart_and_leaves_a_draft_for_the_other() {
-    with_charts(&MISTYPED).check_erasing(10, &[10, 30], &[20]);
+fn a_number_reaches_its_carriers_only_if_all_of_them_agree() {
+    with_charts(&MISTYPED).check_erasing(10, &[10], &[20, 30]);
     with_charts(&MISTYPED).check_erasing(1, &[], &[10, 20, 30]);
+    for asked in [10, 30, 1] {
+        let mut script = with_charts(&[MISTYPED[0], MISTYPED[2]]);
+        script.check_erasing(asked, &[10, 30], &[]);
+        assert_eq!(script.status(id(1)).is_some(), asked == 1);
+    }
+}
+
+#[test]
+fn a_number_reaches_one_hop() {
+    let chain = [(10, 50, &[1][..]), (20, 50, &[1, 2]), (30, 50, &[2])];
+    with_charts(&chain).check_erasing(10, &[10, 20], &[30]);
+    with_charts(&chain).check_erasing(1, &[10, 20], &[30]);
+    with_charts(&chain).check_erasing(20, &[10, 20, 30], &[]);
 }
 
 #[test]
 fn two_charts_of_one_hospital_need_a_merge_or_a_link() {
     let charts = [(10, 50, &[1][..]), (11, 50, &[1])];
-    with_charts(&charts).check_erasing(10, &[10], &[1, 11]);
+    with_charts(&charts).check_erasing(10, &[10], &[11]);
     let mut merged = with_charts(&charts);
     merged.send_chart(assertion(11, 50, &[10], Relation::Merged), false);
     merged.check_erasing(1, &[10, 11], &[]);
@@ -150,29 +163,29 @@ fn a_number_that_names_no_person_finds_only_a_chart_that_has_it_alone() {
 #[test]
 fn a_chart_without_traits_joins_no_two_who_may_differ() {
     let charts = [(10, 50, &[1][..]), (20, UNSTATED, &[1, 2]), (30, 90, &[2])];
-    with_charts(&charts[..2]).check_erasing(20, &[20], &[1, 10]);
-    with_charts(&charts).check_erasing(10, &[10], &[1, 20]);
-    with_charts(&charts).check_erasing(20, &[20], &[1, 2, 10, 30]);
+    with_charts(&charts[..2]).check_erasing(20, &[20], &[10]);
+    with_charts(&charts).check_erasing(10, &[10], &[20]);
+    with_charts(&charts).check_erasing(20, &[20], &[10, 30]);
 }
 
 #[test]
 fn her_second_chart_without_traits_leads_to_no_stranger_whom_her_first_contradicts() {
     let charts = [(10, 50, &[1][..]), (11, UNSTATED, &[1]), (20, 90, &[1])];
-    with_charts(&charts).check_erasing(11, &[11], &[1, 10, 20]);
+    with_charts(&charts).check_erasing(11, &[11], &[10, 20]);
     let mut script = with_charts(&charts);
-    script.check_erasing(10, &[10], &[1, 11, 20]);
+    script.check_erasing(10, &[10], &[11, 20]);
     script.cancel_draft_of(20);
     assert_eq!(script.hub.state().set_aside_at(SiteId(2)), []);
     script.approve_draft_of(11);
-    assert_eq!(script.fates(), [vec![10, 11], vec![1]]);
+    assert_eq!(script.fates(), [vec![10, 11], vec![]]);
 }
 
 #[test]
 fn an_approved_chart_without_traits_joins_no_two_who_may_differ() {
     let mut script = with_charts(&[(10, 50, &[1]), (11, UNSTATED, &[1, 2]), (20, 90, &[2])]);
-    script.check_erasing(10, &[10], &[1, 11]);
+    script.check_erasing(10, &[10], &[11]);
     script.approve_draft_of(11);
-    assert_eq!(script.fates(), [[10, 11], [2, 20]]);
+    assert_eq!(script.fates(), [vec![10, 11], vec![20]]);
 }
 
 #[test]
@@ -192,11 +205,9 @@ fn a_carrier_whose_link_was_withdrawn_gets_a_draft_and_stays_parted() {
                 }),
             ));
         }
-        script.check_erasing(10, &[10], &[1, 20]);
+        script.check_erasing(10, &[10], &[20]);
         assert_eq!(linked(script.call(3, add(&[&both]))).withdrawn, [0]);
         assert_eq!(script.hub.state().set_aside_at(SiteId(2)), [id(20)]);
-        script.approve_draft_of(1);
-        assert_eq!(script.fates(), [[10], [20]]);
         assert_eq!(script.status(id(10)).unwrap().drafts.len(), 1);
         script.approve_draft_of(20);
         assert_eq!(script.fates(), [vec![10, 20], vec![]]);
@@ -208,12 +219,12 @@ fn a_merge_by_a_mistyped_number_erases_no_stranger() {
     for (asked, other) in [(10, 20), (20, 10)] {
         let mut script = with_charts(&MISTYPED[..1]);
         script.send_chart(assertion(20, 90, &[1], Relation::Merged), false);
-        script.check_erasing(asked, &[asked], &[1, other]);
+        script.check_erasing(asked, &[asked], &[other]);
     }
 }
 
 #[test]
-fn records_under_a_contested_number_wait_with_the_charts_behind_it() {
+fn records_under_a_contested_number_wait_and_so_do_its_carriers() {
     let mut script = with_charts(&MISTYPED);
     script.enrol(1, id(1));
     script.check_erasing(10, &[10], &[1, 20, 30]);
@@ -250,14 +261,14 @@ fn a_withdrawn_number_stays_withdrawn() {
 fn a_feeds_chart_does_not_join_two_other_hospitals_charts() {
     let mut script = with_charts(&[(10, UNSTATED, &[1]), (30, UNSTATED, &[2])]);
     script.send_chart(assertion(20, UNSTATED, &[1, 2], Relation::Number), true);
-    script.check_erasing(1, &[10, 20], &[2, 30]);
+    script.check_erasing(1, &[10, 20], &[30]);
 }
 
 #[test]
-fn only_a_late_chart_that_matches_may_be_approved_by_its_sender() {
-    for (born, counts) in [(50, (1, 0)), (90, (0, 1))] {
+fn only_a_late_chart_that_agrees_on_a_requested_number_may_be_approved_by_its_sender() {
+    for (asked, born, counts) in [(1, 50, (1, 0)), (1, 90, (0, 1)), (10, 50, (0, 1))] {
         let mut script = with_charts(&MISTYPED[..1]);
-        script.check_erasing(10, &[10], &[]);
+        script.check_erasing(asked, &[10], &[]);
         let reply = script.chart(20, born, &[1]);
         assert_eq!((reply.waiting.len(), reply.doubtful.len()), counts);
     }
@@ -291,7 +302,7 @@ fn what_charts_assert_survives_a_lost_ledger() {
         let mut script = Script::founded(3);
         script.pass(1_000, &[1, 2, 3]);
         script.call(2, Call::RestoreRequests(lost.receipts(2)));
-        script.check_erasing(10, &[10, 30], &[20, 31]);
+        script.check_erasing(10, &[10], &[20, 30, 31]);
     }
 }
 
@@ -306,13 +317,10 @@ fn an_erasure_crosses_between_matching_charts_that_feeds_have_sent() {
 }
 
 #[test]
-fn an_officer_decides_once_about_a_contested_number_and_once_about_each_carrier() {
+fn a_carrier_that_was_parted_from_a_stranger_is_asked_about_when_its_own_patient_is_erased() {
     let mut script = with_charts(&MISTYPED);
-    script.check_erasing(20, &[20], &[1, 10, 30]);
+    script.check_erasing(20, &[20], &[10, 30]);
     script.cancel_draft_of(10);
-    script.approve_draft_of(1);
-    assert!(script.status(id(1)).is_some());
-    assert_eq!(script.fates(), [[20], [30]]);
     script.cancel_draft_of(30);
     script.check_erasing(10, &[10, 20], &[30]);
 }
@@ -320,14 +328,11 @@ fn an_officer_decides_once_about_a_contested_number_and_once_about_each_carrier(
 #[test]
 fn a_drafted_chart_that_is_asked_for_is_not_made_one_person_with_the_erased_chart() {
     let mut script = with_charts(&MISTYPED[..2]);
-    script.check_erasing(10, &[10], &[1, 20]);
+    script.check_erasing(10, &[10], &[20]);
     script.call(1, Call::erase([id(20)]));
     let state = script.hub.state();
     let person = Vec::from_iter(state.erasures().members(id(20)).map(|(member, _)| member));
-    assert!(
-        person.contains(&id(2)) && !person.contains(&id(10)),
-        "{person:?}"
-    );
+    assert!(person == [id(20)], "{person:?}");
 }
 
 #[test]
@@ -350,10 +355,10 @@ fn approving_a_charts_draft_gives_an_addendum_to_an_erasure_that_found_nobody() 
 }
 
 #[test]
-fn a_number_stays_contested_when_its_draft_is_cancelled() {
+fn a_number_stays_contested_when_its_carriers_drafts_are_cancelled() {
     let mut script = with_charts(&MISTYPED);
-    script.check_erasing(20, &[20], &[1, 10, 30]);
-    for waiting in [1, 10, 30] {
+    script.check_erasing(20, &[20], &[10, 30]);
+    for waiting in [10, 30] {
         script.cancel_draft_of(waiting);
     }
     script.check_erasing(1, &[20], &[10, 30]);
@@ -362,26 +367,25 @@ fn a_number_stays_contested_when_its_draft_is_cancelled() {
 #[test]
 fn the_drafts_of_a_spared_number_survive_a_lost_ledger() {
     let mut lost = with_charts(&MISTYPED[..2]);
-    lost.check_erasing(10, &[10], &[1, 20]);
+    lost.check_erasing(10, &[10], &[20]);
     let mut script = Script::founded(3);
     script.pass(1_000, &[1, 2, 3]);
     script.call(1, Call::RestoreRequests(lost.receipts(1)));
-    assert_eq!(script.fates(), [vec![10], vec![1, 20]]);
+    assert_eq!(script.fates(), [vec![10], vec![20]]);
 }
 
 #[test]
-fn a_chart_that_comes_while_its_number_waits_gets_one_draft_that_only_an_officer_decides() {
+fn a_chart_that_comes_with_an_erased_charts_number_gets_one_draft_that_only_an_officer_decides() {
     for born in [50, 70] {
         let mut script = with_charts(&MISTYPED[..2]);
-        script.check_erasing(10, &[10], &[1, 20]);
+        script.check_erasing(10, &[10], &[20]);
         for _ in 0..2 {
             let reply = script.chart(30, born, &[1]);
             assert_eq!((reply.waiting.len(), reply.doubtful.len()), (0, 1));
         }
-        assert_eq!(script.status(id(10)).unwrap().drafts.len(), 3);
+        assert_eq!(script.status(id(10)).unwrap().drafts.len(), 2);
         script.cancel_draft_of(30);
         assert_eq!(script.chart(30, born, &[1]), Linked::default());
-        script.approve_draft_of(1);
         assert_eq!(script.fates(), [[10], [20]]);
     }
 }
@@ -391,18 +395,18 @@ fn a_number_that_an_erased_chart_gains_gives_its_carriers_drafts() {
     let mut script = with_charts(&[(10, 50, &[]), (20, 90, &[1])]);
     script.check_erasing(10, &[10], &[]);
     script.chart(10, 50, &[1]);
-    assert_eq!(script.fates(), [vec![10], vec![1, 20]]);
+    assert_eq!(script.fates(), [vec![10], vec![20]]);
 }
 
 #[test]
 fn a_chart_that_came_while_the_erasure_was_lost_gets_a_draft_when_that_returns() {
     let mut lost = with_charts(&MISTYPED[..2]);
-    lost.check_erasing(10, &[10], &[1, 20]);
+    lost.check_erasing(10, &[10], &[20]);
     let mut script = Script::founded(3);
     script.pass(1_000, &[1, 2, 3]);
     script.chart(30, 50, &[1]);
     script.call(1, Call::RestoreRequests(lost.receipts(1)));
-    assert_eq!(script.fates(), [vec![10], vec![1, 20, 30]]);
+    assert_eq!(script.fates(), [vec![10], vec![20, 30]]);
 }
 
 #[test]
@@ -417,17 +421,15 @@ fn every_carrier_of_a_placeholder_gets_a_draft_and_only_a_likely_match_a_second(
         let drafts = script.hub.state().waiting_links(SiteId(1)).into_iter();
         drafts.filter(|draft| draft.erased == id(erased)).count()
     };
-    script.check_erasing(10, &[10], &[1, 11, 30]);
-    assert_eq!(drafts_of(&script, 10), CARRIERS_MAX + 3);
-    script.check_erasing(11, &[10, 11], &[1, 30]);
-    assert_eq!(drafts_of(&script, 11), 2);
-    script.approve_draft_of(1);
-    assert_eq!(drafts_of(&script, 1), 0);
+    script.check_erasing(10, &[10], &[11, 30]);
+    assert_eq!(drafts_of(&script, 10), CARRIERS_MAX + 2);
+    script.check_erasing(11, &[10, 11], &[30]);
+    assert_eq!(drafts_of(&script, 11), 1);
 }
 
 #[test]
 fn the_preview_of_a_drafted_chart_names_its_draft_and_counts_no_stranger() {
-    for (charts, identifiers) in [(&MISTYPED[..2], 3), (&MISTYPED[..], 2)] {
+    for (charts, identifiers) in [(&MISTYPED[..2], 1), (&MISTYPED[..], 1)] {
         let mut script = with_charts(charts);
         script.call(1, Call::erase([id(10)]));
         let preview = script.hub.state().previews(&[id(20)]).remove(0);
@@ -471,7 +473,7 @@ fn a_request_that_is_held_back_follows_no_question_about_a_chart_that_it_has_yet
     script.chart(20, 50, &[1, 2]);
     script.chart(11, 90, &[2]);
     script.check_erasing(10, &[10], &[]);
-    script.check_erasing(20, &[10, 20], &[2, 11]);
+    script.check_erasing(20, &[10, 20], &[11]);
     assert_eq!(script.hub.state().held_back(&[id(11)]), []);
 }
 
@@ -486,12 +488,25 @@ fn a_merge_by_a_shared_number_reaches_no_chart_that_may_contradict_it() {
 }
 
 #[test]
-fn a_hospitals_merge_of_its_own_charts_is_followed_whatever_they_state() {
-    for named_by in [11, 1] {
-        let mut script = with_charts(&[(11, 90, &[1])]);
+fn a_merge_by_a_hospitals_own_id_is_followed_whatever_the_charts_state() {
+    // The duplicate is named by its id, and then by its record number.
+    for (named_by, asked) in [(11, 10), (11, 11), (12, 10), (12, 11), (12, 12)] {
+        let mut script = with_charts(&[(11, 90, &[12])]);
         script.send_chart(assertion(10, 50, &[named_by], Relation::Merged), false);
-        script.check_erasing(10, &[10, 11], &[]);
+        script.check_erasing(asked, &[10, 11, 12], &[]);
     }
+}
+
+#[test]
+fn a_record_number_joins_its_charts_only_if_they_are_merged() {
+    let charts = [(10, 50, &[12][..]), (11, 50, &[12])];
+    with_charts(&charts).check_erasing(10, &[10], &[11]);
+    with_charts(&charts).check_erasing(12, &[12], &[10, 11]);
+    let mut merged = with_charts(&charts);
+    let mut survivor = assertion(10, 50, &[11, 12], Relation::Number);
+    survivor.others[0].relation = Relation::Merged;
+    merged.send_chart(survivor, false);
+    merged.check_erasing(10, &[10, 11, 12], &[]);
 }
 
 #[test]

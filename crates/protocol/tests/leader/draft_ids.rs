@@ -17,6 +17,7 @@ fn drafts_of(script: &Script, erased: u8) -> Vec<Position> {
 #[test]
 fn the_draft_that_an_approval_leaves_has_a_new_id_which_outlives_the_ledger() {
     let mut lost = Script::founded(3);
+    lost.enrol(2, id(21));
     lost.call(1, Call::erase([id(1)]));
     let mut chart = assertion(20, 50, &[1, 21], Relation::Number);
     chart.others[1].relation = Relation::Former;
@@ -30,6 +31,7 @@ fn the_draft_that_an_approval_leaves_has_a_new_id_which_outlives_the_ledger() {
 
     let mut script = Script::founded(3);
     script.pass(1_000, &[1, 2, 3]);
+    script.enrol(2, id(21));
     script.call(2, Call::RestoreCopies(lost.copies(2)));
     assert_eq!(script.draft_of(21).position, next);
     script.approve_draft_of(21);
@@ -184,6 +186,7 @@ fn a_draft_that_returns_without_its_id_does_not_take_that_of_a_decided_one() {
     for (decide, halts) in itertools::iproduct!(decisions, [false, true]) {
         let mut lost = with_charts(&[]);
         lost.enrol(2, id(20));
+        lost.chart(21, 50, &[]);
         lost.call(1, Call::erase([id(1)]));
         let mut chart = assertion(20, 50, &[1, 21], Relation::Number);
         chart.others[1].relation = Relation::Former;
@@ -216,6 +219,7 @@ fn two_persons_drafts_that_return_without_their_ids_stay_apart_and_others_keep_t
 #[test]
 fn an_approval_that_comes_after_its_number_is_erased_cancels_no_other_draft() {
     let mut script = with_charts(&[(10, 50, &[1]), (20, 90, &[1])]);
+    script.enrol(1, id(1));
     script.check_erasing(10, &[10], &[1, 20]);
     let approval = ErasureOrder {
         approves: Some(Box::new(script.draft_of(1))),

@@ -34,7 +34,7 @@ const DONE: (Stage, bool) = (Stage::Complete, true);
 /// Chart 10 is erased, and chart 20 waits because it states no date of birth.
 fn with_likely_match() -> Script {
     let mut script = with_charts(&[(10, 50, &[1]), (20, UNSTATED, &[1])]);
-    script.check_erasing(10, &[10], &[1, 20]);
+    script.check_erasing(10, &[10], &[20]);
     script.finish_charts(&[10]);
     script
 }
@@ -45,7 +45,6 @@ fn an_erasure_stays_open_until_the_draft_of_a_likely_match_is_cancelled() {
     assert_eq!(script.steps_of(10), OPEN);
     assert_eq!(script.status(id(10)).unwrap().waiting_for, []);
     script.cancel_draft_of(20);
-    script.cancel_draft_of(1);
     assert_eq!(script.steps_of(10), DONE);
 }
 
@@ -76,7 +75,7 @@ fn a_request_that_finds_nobody_itself_waits_for_the_question_that_its_own_entry_
 fn a_chart_that_contradicts_the_patients_or_has_no_records_keeps_nothing_open() {
     let mut script = with_charts(&[(10, 50, &[1]), (20, 90, &[1])]);
     script.chart(30, UNSTATED, &[1]);
-    script.check_erasing(10, &[10], &[1, 20, 30]);
+    script.check_erasing(10, &[10], &[20, 30]);
     script.finish_charts(&[10]);
     assert_eq!(script.steps_of(10), DONE);
 }
@@ -170,7 +169,7 @@ fn an_erasure_waits_for_the_drafts_of_a_number_that_was_erased_before_it() {
 }
 
 #[test]
-fn it_does_so_even_if_that_number_was_erased_with_a_stranger() {
+fn it_does_so_even_if_an_erased_stranger_has_that_number() {
     let mut script = with_charts(&[(30, 90, &[1])]);
     script.check_erasing(30, &[30], &[]);
     for (chart, born, numbers) in DUPLICATES {
@@ -182,6 +181,8 @@ fn it_does_so_even_if_that_number_was_erased_with_a_stranger() {
     assert_eq!(script.steps_of(30), DONE);
     script.finish_charts(&[10]);
     assert_eq!(script.steps_of(10), OPEN);
+    // The stranger's erasure has asked about that chart too.
+    script.cancel_draft_of(11);
     script.cancel_draft_of(11);
     assert_eq!(script.steps_of(10), DONE);
 }
@@ -217,7 +218,7 @@ fn a_drafts_chart_counts_as_stored_while_a_hospital_cannot_say_whom_it_lost() {
     let mut script = with_charts(&[(10, 50, &[1])]);
     script.chart(20, UNSTATED, &[1]);
     script.call(2, Call::NoteUnknownLoss(true));
-    script.check_erasing(10, &[10], &[1, 20]);
+    script.check_erasing(10, &[10], &[20]);
     script.finish_charts(&[10]);
     assert_eq!(script.steps_of(10), OPEN);
     script.call(2, Call::NoteUnknownLoss(false));
@@ -230,7 +231,7 @@ fn a_date_that_may_only_be_written_differently_shows_no_stranger() {
     let mut chart = assertion(20, 90, &[1], Relation::Number);
     chart.others[0].traits.0[2] = None;
     script.send_chart(chart, false);
-    script.check_erasing(10, &[10], &[1, 20]);
+    script.check_erasing(10, &[10], &[20]);
     script.finish_charts(&[10]);
     assert_eq!(script.steps_of(10), OPEN);
 }
@@ -242,16 +243,16 @@ fn with_feeds_matches() -> Script {
         script.enrol(site, id(chart));
         script.call(site, limited(link([chart, 1])));
     }
-    script.check_erasing(10, &[10], &[1]);
+    script.check_erasing(10, &[10], &[20, 30]);
     script.finish_charts(&[10]);
     script
 }
 
 #[test]
-fn an_erasure_waits_for_the_charts_beyond_a_drafts_number_that_are_asked_for_by_name() {
+fn an_erasure_waits_for_the_charts_that_feeds_gave_its_number_and_that_are_asked_for_by_name() {
     let mut script = with_feeds_matches();
-    script.check_erasing(20, &[10, 20], &[1]);
-    script.check_erasing(30, &[10, 20, 30], &[1]);
+    script.check_erasing(20, &[10, 20], &[30]);
+    script.check_erasing(30, &[10, 20, 30], &[]);
     for chart in [20, 30] {
         assert_eq!(script.steps_of(10), OPEN);
         script.finish_charts(&[chart]);
@@ -260,19 +261,19 @@ fn an_erasure_waits_for_the_charts_beyond_a_drafts_number_that_are_asked_for_by_
 }
 
 #[test]
-fn cancelling_the_draft_ends_the_wait_for_the_erased_charts_beyond_it() {
+fn cancelling_the_drafts_of_those_charts_ends_the_wait() {
     let mut script = with_feeds_matches();
-    script.call(2, Call::erase([id(20)]));
-    script.call(3, Call::erase([id(30)]));
-    assert_eq!(script.steps_of(10), OPEN);
-    script.cancel_draft_of(1);
+    for chart in [20, 30] {
+        assert_eq!(script.steps_of(10), OPEN);
+        script.cancel_draft_of(chart);
+    }
     assert_eq!(script.steps_of(10), DONE);
 }
 
 #[test]
 fn an_erased_stranger_beyond_a_drafts_number_keeps_nothing_open() {
     let mut script = with_charts(&[(10, 50, &[1]), (20, 90, &[1])]);
-    script.check_erasing(20, &[20], &[1, 10]);
+    script.check_erasing(20, &[20], &[10]);
     script.call(1, Call::erase([id(10)]));
     script.finish_charts(&[10]);
     assert_eq!(script.steps_of(10), DONE);
@@ -282,6 +283,7 @@ fn an_erased_stranger_beyond_a_drafts_number_keeps_nothing_open() {
 fn a_number_that_was_listed_with_a_stranger_waits_for_its_owners_chart_that_is_erased_by_name() {
     let mut script = with_charts(&[(10, 50, &[1]), (20, 90, &[1]), (30, 50, &[1])]);
     script.call(1, Call::erase([10, 1].map(id)));
+    script.call(1, Call::erase([id(30)]));
     script.finish_charts(&[10, 30]);
     script.check_erasing(20, &[10, 20, 30], &[]);
     assert_eq!(script.steps_of(1), OPEN);
@@ -344,12 +346,12 @@ fn an_erasure_waits_for_the_draft_of_a_match_that_is_erased_by_name() {
             script.enrol(site, id(chart));
             script.call(site, limited(link([chart, number])));
         }
-        script.check_erasing(10, &[10], &[1]);
-        script.check_erasing(20, &[10, 20], &[1, 2]);
+        script.check_erasing(10, &[10], &[20]);
+        script.check_erasing(20, &[10, 20], &[30]);
         script.finish_charts(&[10, 20]);
         assert_eq!(script.steps_of(10), OPEN);
         if is_cancelled {
-            script.cancel_draft_of(2);
+            script.cancel_draft_of(30);
         } else {
             script.call(1, Call::erase([id(30)]));
             assert_eq!(script.steps_of(10), OPEN);

@@ -68,32 +68,27 @@ fn a_feed_that_joins_two_other_hospitals_charts_causes_a_draft_in_any_order() {
             script.call(2, Call::erase([one]));
             assert_eq!(erased(&script)[1..], [true, false]);
             assert_eq!(script.status(second).unwrap().drafts.len(), 1);
-            assert_eq!(script.hub.state().set_aside_at(SiteId(3)), [third]);
         }
     }
 }
 
 #[test]
-fn feeds_links_lead_from_a_number_to_every_chart_but_from_a_chart_only_to_a_draft() {
+fn feeds_links_lead_from_a_number_to_its_charts_but_from_a_chart_only_to_drafts() {
     for asked in CHARTS.into_iter().chain(NUMBERS) {
         let mut script = hospitals();
         feed(&mut script, 1, &[CHARTS[0], NUMBERS[0], NUMBERS[1]]);
         feed(&mut script, 2, &[CHARTS[1], NUMBERS[0], NUMBERS[1]]);
         feed(&mut script, 3, &[CHARTS[2], NUMBERS[1]]);
         script.call(1, Call::erase([asked]));
-        if CHARTS.contains(&asked) {
-            assert_eq!(erased(&script), CHARTS.map(|chart| chart == asked));
-            let [draft] = script.status(asked).unwrap().drafts[..] else {
-                panic!("one list makes one draft");
-            };
-            let links = script.hub.state().draft(draft).into_iter();
-            let orders = links.map(|each| ErasureOrder {
-                approves: Some(Box::new(each.link)),
-                ..each.waiting().pseudonym.into()
-            });
-            script.call(1, Call::Erase(orders.collect()));
-        }
-        assert_eq!(erased(&script), [true; 3]);
+        let expected = match NUMBERS.iter().position(|&number| number == asked) {
+            Some(place) => [true, true, place == 1],
+            None => CHARTS.map(|chart| chart == asked),
+        };
+        assert_eq!(erased(&script), expected);
+        let aside = [1, 2, 3].map(|site| !script.hub.state().set_aside_at(SiteId(site)).is_empty());
+        assert_eq!(aside, expected.map(|is_erased| !is_erased));
+        let drafts = script.status(asked).unwrap().drafts;
+        assert_eq!(drafts.len(), aside.iter().filter(|&&waits| waits).count());
     }
 }
 
@@ -159,7 +154,7 @@ fn the_limit_of_identifiers_is_counted_for_each_hospital_and_no_erasure_exceeds_
 
     script.call(3, Call::erase([NUMBERS[0]]));
     let status = script.status(NUMBERS[0]).unwrap();
-    assert_eq!((status.identifiers, status.drafts.len()), (2, 2));
+    assert_eq!((status.identifiers, status.drafts.len()), (3, 1));
 }
 
 #[test]
@@ -184,7 +179,8 @@ fn a_feed_merges_two_shared_ids_unless_the_second_is_another_hospitals_too() {
         ([&[1, 2], &[1]], true),
         ([&[1], &[1, 2]], false),
         ([&[1], &[2]], false),
-        ([&[2], &[1]], false),
+        // The first is then a number on the second, and it is that number which is requested.
+        ([&[2], &[1]], true),
     ];
     for (holders, is_followed) in cases {
         let mut script = hospitals();
@@ -210,58 +206,24 @@ fn a_feed_merges_two_shared_ids_unless_the_second_is_another_hospitals_too() {
 }
 
 #[test]
-fn what_lies_behind_a_feeds_link_is_set_aside_only_while_the_approval_would_erase_it() {
-    let mut script = hospitals();
-    script.enrol(1, NUMBERS[0]);
-    script.call(1, Call::erase([id(6)]));
-    script.call(2, add(&[&[CHARTS[1], NUMBERS[0]]]));
-    feed(&mut script, 1, &[CHARTS[0], NUMBERS[0]]);
-    feed(&mut script, 1, &[CHARTS[0], id(6)]);
-    let check = |script: &Script, expected: &[Pseudonym]| {
-        let state = script.hub.state();
-        let aside = [1, 2].map(|site| state.set_aside_at(SiteId(site)));
-        assert_eq!(aside.concat(), expected);
-        let preview = state.previews(&[CHARTS[0]]).remove(0);
-        assert_eq!(1 + preview.linked.len(), expected.len());
-    };
-    check(&script, &[CHARTS[0]]);
-    script.call(2, withdraw(&[CHARTS[1], NUMBERS[0]]));
-    check(&script, &[CHARTS[0], NUMBERS[0]]);
-    script.enrol(2, NUMBERS[0]);
-    check(&script, &[CHARTS[0]]);
-    script.call(1, add(&[&[CHARTS[0], NUMBERS[0]]]));
-    assert_eq!(script.hub.state().set_aside_at(SiteId(2)), [NUMBERS[0]]);
-}
-
-#[test]
-fn it_is_set_aside_once_another_hospital_repeats_the_link_or_the_approval_leaves_a_draft() {
-    for is_repeated in [true, false] {
+fn records_under_a_feeds_number_are_set_aside_only_once_an_index_or_an_erasure_leads_there() {
+    for is_indexed in [true, false] {
         let mut script = hospitals();
         script.enrol(2, NUMBERS[0]);
         script.call(1, Call::erase([id(6)]));
         feed(&mut script, 1, &[CHARTS[0], NUMBERS[0]]);
         feed(&mut script, 1, &[CHARTS[0], id(6)]);
-        assert_eq!(script.hub.state().set_aside_at(SiteId(2)), []);
-        match is_repeated {
-            true => script.call(2, by_feed(LinkAction::Add, &[CHARTS[0], NUMBERS[0]])),
+        let is_aside = |script: &Script| {
+            let aside = script.hub.state().set_aside_at(SiteId(2));
+            aside.contains(&NUMBERS[0])
+        };
+        assert!(!is_aside(&script));
+        match is_indexed {
+            true => script.call(1, add(&[&[CHARTS[0], NUMBERS[0]]])),
             false => script.call(1, Call::erase([CHARTS[0]])),
         };
-        assert_eq!(script.hub.state().set_aside_at(SiteId(2)), [NUMBERS[0]]);
+        assert!(is_aside(&script));
     }
-}
-
-#[test]
-fn a_feeds_link_beyond_a_crossed_number_sets_nobody_aside_until_an_index_repeats_it() {
-    use crate::charts::{id, with_charts};
-    let mut script = with_charts(&[(11, 50, &[1]), (20, 50, &[1])]);
-    script.enrol(3, id(2));
-    feed(&mut script, 2, &[id(20), id(2)]);
-    script.call(1, Call::erase([id(10)]));
-    script.call(1, add(&[&[id(10), id(11)]]));
-    let aside = |script: &Script| [2, 3].map(|site| script.hub.state().set_aside_at(SiteId(site)));
-    assert_eq!(aside(&script), [vec![id(20)], vec![]]);
-    script.call(1, add(&[&[id(20), id(2)]]));
-    assert_eq!(aside(&script), [[id(20)], [id(2)]]);
 }
 
 #[test]

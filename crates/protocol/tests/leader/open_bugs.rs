@@ -4,12 +4,10 @@
 use tamsin_protocol::*;
 
 use crate::doubts::started_without_a_site;
-use crate::links::{ALIAS, add};
+use crate::links::ALIAS;
 use crate::losses::{holder, resumed_site_misses_its_load};
 use crate::lost_links::{alias_waits, erased_after, linked_in_doubt};
 use crate::script::*;
-use crate::tangles::{serial_id, tangled};
-use crate::unsourced_links::limited;
 
 #[test]
 #[should_panic(expected = "BUG")]
@@ -87,20 +85,4 @@ fn a_link_that_was_confirmed_in_doubt_is_followed_if_it_returns_after_a_cold_sta
     });
     assert!(control.status(ALIAS).is_some());
     assert!(!alias_waits(&cold), "BUG: the link is only a draft");
-}
-
-#[test]
-#[should_panic(expected = "BUG")]
-fn a_draft_that_is_too_large_to_judge_sets_no_stranger_aside() {
-    let set_aside = |charts| {
-        let mut script = tangled(charts);
-        script.enrol(2, ALIAS);
-        script.call(1, Call::erase([PATIENT]));
-        for other in [ALIAS, PATIENT] {
-            script.call(1, limited(add(&[&[serial_id(0), other]])));
-        }
-        script.hub.state().set_aside_at(SiteId(2))
-    };
-    assert_eq!(set_aside(3), []);
-    assert_eq!(set_aside(63), [], "BUG: a stranger has left the model");
 }

@@ -3,13 +3,14 @@
 use tamsin_protocol::*;
 
 use crate::charts::{UNSTATED, assertion, id, with_charts};
-use crate::links::add;
+use crate::links::{add, withdraw};
+use crate::script::Script;
 
 #[test]
 fn a_match_that_no_date_of_birth_confirms_is_a_draft_unless_its_number_was_asked_for() {
     for [hers, his] in [[50, UNSTATED], [UNSTATED, 50], [UNSTATED, UNSTATED]] {
         let charts = [(10, hers, &[1][..]), (20, his, &[1])];
-        with_charts(&charts).check_erasing(10, &[10], &[1, 20]);
+        with_charts(&charts).check_erasing(10, &[10], &[20]);
         with_charts(&charts).check_erasing(1, &[10, 20], &[]);
         let mut late = with_charts(&charts[..1]);
         late.check_erasing(10, &[10], &[]);
@@ -31,13 +32,13 @@ fn another_hospitals_records_under_a_charts_number_wait_in_a_draft() {
 fn a_match_that_is_linked_to_a_second_chart_of_the_patients_hospital_is_a_draft() {
     let mut script = with_charts(&[(10, 50, &[1]), (11, 90, &[2]), (20, 50, &[1])]);
     script.call(1, add(&[&[id(11), id(20)]]));
-    script.check_erasing(10, &[10], &[1, 20]);
+    script.check_erasing(10, &[10], &[20]);
 }
 
 #[test]
 fn two_numbers_do_not_erase_two_charts_of_one_hospital() {
     let charts = [(10, 50, &[1, 2][..]), (20, 50, &[1]), (21, 50, &[2])];
-    with_charts(&charts).check_erasing(10, &[10], &[1, 2, 20, 21]);
+    with_charts(&charts).check_erasing(10, &[10], &[20, 21]);
     let mut late = with_charts(&charts[..2]);
     late.check_erasing(10, &[10, 20], &[]);
     assert_eq!(late.chart(21, 50, &[2]).waiting, []);
@@ -56,7 +57,7 @@ fn a_late_chart_is_judged_against_the_chart_that_a_link_gave_its_number() {
 #[test]
 fn a_chart_that_an_officer_has_parted_from_a_person_needs_an_officer_again() {
     let mut script = with_charts(&[(10, 50, &[1, 2])]);
-    script.check_erasing(10, &[10], &[]);
+    script.call(1, Call::erase([1, 2].map(id)));
     script.chart(20, 50, &[1]);
     script.cancel_draft_of(20);
     let reply = script.chart(20, 50, &[1, 2]);
@@ -64,16 +65,40 @@ fn a_chart_that_an_officer_has_parted_from_a_person_needs_an_officer_again() {
 }
 
 #[test]
-fn a_chart_is_set_aside_exactly_while_a_draft_would_erase_it() {
-    let mut script = with_charts(&[(10, 50, &[1]), (30, 90, &[2])]);
+fn two_charts_whose_record_numbers_were_parted_do_not_agree() {
+    for asked in [10, 1] {
+        let mut script = with_charts(&[(10, 50, &[1, 11]), (20, 50, &[1, 21])]);
+        script.call(1, withdraw(&[id(11), id(21)]));
+        script.call(1, Call::erase([id(asked)]));
+        let [erased, waiting] = script.fates();
+        assert!(!erased.contains(&20) && waiting.contains(&20));
+    }
+}
+
+#[test]
+fn a_draft_sets_aside_and_erases_what_is_stated_of_its_chart_and_crosses_no_number() {
+    let mut script = with_charts(&[(10, 50, &[1]), (21, 50, &[]), (30, 50, &[2])]);
+    let aside = |script: &Script| [2, 3].map(|site| script.hub.state().set_aside_at(SiteId(site)));
     script.check_erasing(10, &[10], &[]);
     script.chart(20, 50, &[1, 2]);
-    assert_eq!(script.hub.state().set_aside_at(SiteId(3)), []);
-    script.chart(30, 50, &[2]);
-    assert_eq!(script.hub.state().set_aside_at(SiteId(3)), [id(30)]);
-    script.chart(31, 50, &[1]);
-    script.approve_draft_of(31);
-    assert_eq!(script.hub.state().set_aside_at(SiteId(3)), []);
+    for (is_merged, expected) in [(true, vec![id(21)]), (false, vec![]), (true, vec![id(21)])] {
+        let merged = Vec::from_iter(is_merged.then_some(20));
+        script.send_chart(assertion(21, 50, &merged, Relation::Merged), false);
+        assert_eq!(aside(&script), [expected, vec![]]);
+    }
+    let shown = script
+        .hub
+        .state()
+        .previews_of_approvals(&[id(20)])
+        .remove(0)
+        .linked;
+    assert_eq!(
+        Vec::from_iter(shown.iter().map(|it| it.0.pseudonym)),
+        [id(21)]
+    );
+    script.approve_draft_of(20);
+    assert_eq!(script.fates(), [vec![10, 20, 21], vec![30]]);
+    assert_eq!(aside(&script), [vec![], vec![id(30)]]);
 }
 
 #[test]
@@ -97,6 +122,8 @@ fn a_status_and_a_preview_name_the_drafts_of_all_the_carriers() {
 fn the_identifiers_of_one_approval_are_one_person() {
     let mut script = with_charts(&[(10, 50, &[])]);
     script.check_erasing(10, &[10], &[]);
+    script.enrol(1, id(1));
+    script.enrol(1, id(2));
     script.chart(10, 50, &[1, 2]);
     let orders = [1, 2].map(|number| ErasureOrder {
         approves: Some(Box::new(script.draft_of(number))),
@@ -110,146 +137,25 @@ fn the_identifiers_of_one_approval_are_one_person() {
 }
 
 #[test]
-fn records_under_a_number_that_was_erased_only_for_being_on_a_chart_are_refused() {
-    let mut script = with_charts(&[(10, 50, &[1, 2, 11])]);
-    script.call(1, add(&[&[id(10), id(2)]]));
-    script.call(1, Call::erase([id(10)]));
-    assert_eq!(script.enrol(2, id(1)), Some(Reply::Unclaimed(vec![id(1)])));
-    script.call(1, Call::erase([id(1)]));
-    // One was asked for, one was linked, one is the hospital's own number, and one is the chart's id.
-    for erased in [1, 2, 11, 10].map(id) {
-        assert_eq!(script.enrol(2, erased), Some(Reply::Erased(vec![erased])));
-    }
-}
-
-#[test]
-fn a_merge_by_a_copied_number_joins_no_contradicting_chart_that_gets_it_later() {
-    for (born, time, asked, erased) in [
-        (90, 2, 10, &[10][..]),
-        (90, 2, 11, &[11]),
-        (50, 2, 11, &[10, 11]),
-        (90, 1, 10, &[10, 11]),
-    ] {
+fn a_merge_by_a_shared_number_joins_no_two_charts_in_any_order_or_with_any_times() {
+    let times = [None, Some(0), Some(1), Some(2)];
+    let requests = [(10, &[11][..]), (11, &[10]), (1, &[10, 11])];
+    for (born, hers, his, is_reversed, (asked, waiting)) in
+        itertools::iproduct!([50, 90], times, times, [false, true], requests)
+    {
         let mut script = with_charts(&[]);
-        for (chart, time) in [
-            (assertion(10, 50, &[1], Relation::Merged), 1),
-            (assertion(11, born, &[1], Relation::Number), time),
-        ] {
-            let updated_s = Some(time);
+        let mut charts = [
+            (assertion(10, 50, &[1], Relation::Merged), hers),
+            (assertion(11, born, &[1], Relation::Number), his),
+        ];
+        if is_reversed {
+            charts.reverse();
+        }
+        for (chart, updated_s) in charts {
             script.send_chart(Assertion { updated_s, ..chart }, false);
         }
-        script.call(1, Call::erase([id(asked)]));
-        let [gone, waiting] = script.fates();
-        assert_eq!(gone, erased);
-        assert!(
-            [10, 11]
-                .iter()
-                .all(|id| gone.contains(id) || waiting.contains(id))
-        );
-    }
-}
-
-#[test]
-fn nor_does_it_if_either_chart_is_undated_or_is_dated_only_afterwards() {
-    for times in [[None, None], [Some(2), None], [None, Some(1)]] {
-        for (asked, spared) in [(10, 11), (11, 10)] {
-            let mut script = with_charts(&[]);
-            let merge = assertion(10, 50, &[1], Relation::Merged);
-            let charts = [merge, assertion(11, 90, &[1], Relation::Number)];
-            for times in [times, [Some(3); 2]] {
-                for (chart, updated_s) in std::iter::zip(charts.clone(), times) {
-                    script.send_chart(Assertion { updated_s, ..chart }, false);
-                }
-            }
-            script.call(1, Call::erase([id(asked)]));
-            let [gone, waiting] = script.fates();
-            assert_eq!(gone, [asked]);
-            assert!(waiting.contains(&spared));
-        }
-    }
-}
-
-#[test]
-fn the_time_of_a_chart_that_a_load_cannot_date_does_not_show_that_it_had_the_number_first() {
-    for merged_s in [0, 2] {
-        for (asked, spared) in [(10, 11), (11, 10)] {
-            let mut script = with_charts(&[]);
-            script.version(1, merged_s, assertion(10, 50, &[1], Relation::Merged));
-            script.version(1, 0, assertion(11, 90, &[1], Relation::Number));
-            script.call(1, Call::erase([id(asked)]));
-            let [gone, waiting] = script.fates();
-            assert_eq!(gone, [asked]);
-            assert!(waiting.contains(&spared));
-        }
-    }
-}
-
-#[test]
-fn a_strangers_earlier_versions_do_not_show_that_he_had_the_number_first() {
-    let his = |numbers, relation| assertion(11, 90, numbers, relation);
-    for (first, updated_s) in [
-        (his(&[], Relation::Number), None),
-        (his(&[1], Relation::Number), Some(4)),
-        (his(&[1], Relation::Former), Some(4)),
-    ] {
-        let mut script = with_charts(&[]);
-        script.version(1, 1, first);
-        script.version(1, 2, his(&[], Relation::Number));
-        script.version(1, 3, assertion(10, 50, &[1], Relation::Merged));
-        let chart = his(&[1], Relation::Number);
-        script.send_chart(Assertion { updated_s, ..chart }, false);
-        script.call(1, Call::erase([id(10)]));
-        let [gone, waiting] = script.fates();
-        assert_eq!(gone, [10]);
-        assert!(waiting.contains(&11));
-    }
-}
-
-#[test]
-fn only_a_merge_that_was_never_undone_joins_a_contradicting_chart_by_its_time() {
-    let hers = |numbers, relation| assertion(10, 50, numbers, relation);
-    for (first, erased) in [(Relation::Merged, &[10][..]), (Relation::Number, &[10, 11])] {
-        for between in [
-            hers(&[1], Relation::Number),
-            hers(&[1], Relation::Former),
-            hers(&[], Relation::Number),
-        ] {
-            let mut script = with_charts(&[]);
-            script.version(1, 1, hers(&[1], first));
-            script.version(1, 2, assertion(11, 90, &[1], Relation::Number));
-            script.version(1, 3, between);
-            script.version(1, 4, hers(&[1], Relation::Number));
-            script.version(1, 5, hers(&[1], Relation::Merged));
-            script.call(1, Call::erase([id(10)]));
-            let [gone, waiting] = script.fates();
-            assert_eq!(gone, erased);
-            assert_ne!(gone.contains(&11), waiting.contains(&11));
-        }
-    }
-}
-
-#[test]
-fn a_merge_that_is_made_again_still_joins_the_duplicate_that_came_first() {
-    let mut script = with_charts(&[]);
-    for (time_s, relation) in (1..).zip([Relation::Merged, Relation::Number, Relation::Merged]) {
-        script.version(1, 2 * time_s, assertion(11, 90, &[1], Relation::Number));
-        script.version(1, 2 * time_s + 1, assertion(10, 50, &[1], relation));
-    }
-    script.check_erasing(10, &[10, 11], &[]);
-}
-
-#[test]
-fn an_undated_merge_joins_the_charts_of_one_call_in_either_order() {
-    for (order, asked) in [([0, 1], 10), ([0, 1], 11), ([1, 0], 10)] {
-        let mut script = with_charts(&[]);
-        let merge = assertion(10, 50, &[1], Relation::Merged);
-        let charts = [merge, assertion(11, 90, &[1], Relation::Number)];
-        let charts = order.map(|place: usize| charts[place].clone());
-        script.call(
-            1,
-            crate::links::by_somebody(LinkAction::Assert(charts.into())),
-        );
-        script.check_erasing(asked, &[10, 11], &[]);
+        let erased = Vec::from_iter((asked >= 10).then_some(asked));
+        script.check_erasing(asked, &erased, waiting);
     }
 }
 
@@ -281,18 +187,5 @@ fn a_preview_judges_the_charts_without_the_links_that_the_erasure_holds_back() {
     for other in [1, 2, 11, 20].map(id) {
         let was_shown = shown.iter().any(|(linked, _)| linked.pseudonym == other);
         assert_eq!(script.status(other).is_some(), was_shown, "{other:?}");
-    }
-}
-
-#[test]
-fn later_versions_do_not_change_whether_a_number_came_after_its_merge() {
-    for (got_it_at, erased) in [(2, &[11][..]), (1, &[10, 11])] {
-        let mut script = with_charts(&[]);
-        for [hers, his] in [[1, got_it_at], [3, 4], [5, 5]] {
-            script.version(1, hers, assertion(10, 50, &[1], Relation::Merged));
-            script.version(1, his, assertion(11, 90, &[1], Relation::Number));
-        }
-        script.call(1, Call::erase([id(11)]));
-        assert_eq!(script.fates()[0], erased);
     }
 }

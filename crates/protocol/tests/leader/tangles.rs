@@ -3,10 +3,11 @@
 use tamsin_protocol::*;
 
 use crate::charts::{UNSTATED, assertion, id};
-use crate::links::{by_somebody, linked};
-use crate::script::Script;
+use crate::links::{ALIAS, add, by_somebody, linked};
+use crate::script::{PATIENT, Script};
+use crate::unsourced_links::limited;
 
-pub fn serial_id(serial: u16) -> Pseudonym {
+fn serial_id(serial: u16) -> Pseudonym {
     let mut pseudonym = id(10);
     pseudonym.0[1..3].copy_from_slice(&serial.to_be_bytes());
     pseudonym
@@ -24,7 +25,7 @@ fn send(script: &mut Script, charts: impl Iterator<Item = Assertion>) -> Option<
 }
 
 /// A ledger with so many charts, each of which is merged with all the others.
-pub fn tangled(charts: u16) -> Script {
+fn tangled(charts: u16) -> Script {
     let merged_with_all = |serial| {
         let mut chart = naming_one(serial, Relation::Former);
         let others = (0..charts).filter(|&other| other != serial);
@@ -40,13 +41,38 @@ pub fn tangled(charts: u16) -> Script {
 }
 
 #[test]
-fn a_search_that_runs_out_leaves_drafts_as_its_preview_said() {
-    let mut script = tangled(63);
-    assert_eq!(script.hub.state().previews(&[serial_id(0)])[0].linked, []);
-    script.call(1, Call::erase([serial_id(0)]));
-    let drafts = script.hub.state().waiting_links(SiteId(1));
-    let waits = |chart| drafts.iter().any(|each| each.waiting().pseudonym == chart);
-    assert!((1..63).map(serial_id).all(waits));
+fn merges_join_no_more_identifiers_than_links_may() {
+    for (charts, linked_ids) in [(64, 63), (65, 0)] {
+        let mut script = Script::founded(3);
+        let merged_into_first = |serial| {
+            let mut chart = naming_one(serial, Relation::Former);
+            chart.others = vec![Asserted {
+                relation: Relation::Merged,
+                ..naming_one(0, Relation::Former).chart
+            }];
+            chart
+        };
+        linked(send(&mut script, (1..charts).map(merged_into_first)));
+        let preview = script.hub.state().previews(&[serial_id(1)]).remove(0);
+        assert_eq!(preview.linked.len(), linked_ids);
+        script.call(1, Call::erase([serial_id(1)]));
+        let status = script.status(serial_id(1)).unwrap();
+        assert_eq!(status.identifiers as usize, 1 + linked_ids);
+        assert_eq!(status.drafts.is_empty(), linked_ids > 0);
+    }
+}
+
+#[test]
+fn a_draft_of_many_merged_charts_sets_no_stranger_aside() {
+    for charts in [3, 63] {
+        let mut script = tangled(charts);
+        script.enrol(2, ALIAS);
+        script.call(1, Call::erase([PATIENT]));
+        for other in [ALIAS, PATIENT] {
+            script.call(1, limited(add(&[&[serial_id(0), other]])));
+        }
+        assert_eq!(script.hub.state().set_aside_at(SiteId(2)), []);
+    }
 }
 
 #[test]

@@ -41,7 +41,7 @@ fn upgraded() -> Script {
 
 #[test]
 fn its_link_to_another_hospitals_chart_leads_to_a_draft_and_its_merge_is_followed() {
-    upgraded().check_erasing(10, &[10, 11], &[1]);
+    upgraded().check_erasing(10, &[10, 11], &[20]);
 }
 
 #[test]
@@ -62,5 +62,5 @@ fn a_recovery_does_not_make_its_links_trusted() {
     }
     script.pass(1_000, &[1, 2, 3]);
     script.call(2, Call::RestoreCopies(lost.copies(2)));
-    script.check_erasing(10, &[10, 11], &[1]);
+    script.check_erasing(10, &[10, 11], &[20]);
 }

@@ -55,7 +55,7 @@ async fn after_his_erasure() -> Result<Cluster> {
     Ok(cluster)
 }
 
-/// The same, but her charts come only afterwards, so that the number was erased with him.
+/// The same, but her charts come only afterwards.
 async fn after_his_uncontested_erasure() -> Result<Cluster> {
     let cluster = three_hospitals().await?;
     send(cluster.site(2), chart("A", HIS, &["national|1"])).await?;
@@ -123,8 +123,7 @@ async fn a_late_chart_without_a_birth_date_leads_no_further_than_an_early_one() 
     let late = chart("A", None, &["national|1", "national|2"]);
     let reply = send(cluster.site(2), late).await?;
     assert_eq!((reply.erasures.len(), reply.drafts.len()), (0, 1));
-    // One draft is for his chart, and one for the number that it contests.
-    assert_eq!(drafts_awaited_by(&cluster, "site-2|A").await?.len(), 2);
+    assert_eq!(drafts_awaited_by(&cluster, "site-2|A").await?.len(), 1);
     assert_eq!(held(cluster.site(3)).await?, "ABCD");
     Ok(())
 }
@@ -229,19 +228,20 @@ async fn an_officer_is_no_second_person_to_the_reopened_draft_of_her_own_chart()
 }
 
 #[tokio::test]
-async fn records_under_a_number_that_nobody_asked_for_are_refused_and_not_dropped() -> Result<()> {
+async fn records_under_a_number_that_nobody_asked_for_are_kept_in_a_draft() -> Result<()> {
     let cluster = three_hospitals().await?;
     send(cluster.site(2), chart("A", HIS, &["national|1"])).await?;
-    forget(&cluster, "site-2|A").await?;
-    for _ in 0..2 {
-        let refusal = is_the_number_suppressed(&cluster).await.unwrap_err();
-        let text = refusal.to_string();
-        assert!(
-            text.contains("row 1,") && text.contains("somebody else's"),
-            "{text}"
-        );
-    }
-    forget(&cluster, "national|1").await?;
+    let erasure = forget(&cluster, "site-2|A").await?;
+    assert!(!is_the_number_suppressed(&cluster).await?);
+    let site = cluster.site(1);
+    let drafts = site.erasure(erasure).await?.drafts;
+    assert_eq!(drafts.len(), 1);
+    approve(
+        site,
+        &drafts[0],
+        site.draft(&drafts[0]).await?.review.as_deref(),
+    )
+    .await?;
     assert!(is_the_number_suppressed(&cluster).await?);
     Ok(())
 }

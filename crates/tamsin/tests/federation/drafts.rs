@@ -531,7 +531,10 @@ async fn a_withdrawn_or_cancelled_link_stays_so_until_it_is_restored() -> Result
         site.find(&ids(&["site-2|A", "site-2|B"])).await?,
         [None, None]
     );
-    send("--restore").succeeds();
+    send("--restore").fails(4, "A link to an erased person is the draft");
+    for draft in site.drafts().await? {
+        approve(site, &draft.id, None).await?;
+    }
     eventually("both to be erased", PATIENCE, || async {
         ensure!(held(cluster.site(2)).await? == "CD");
         Ok(())
@@ -571,7 +574,11 @@ async fn status_preview_and_certificate_say_that_a_linked_identifier_waits() -> 
     verify(certificate, " --strict").fails(1, "is not erased yet");
 
     approve(elsewhere, &drafts[0], None).await?;
-    let late = link(cluster.site(2), &["B", "unheld"]).await?.erasures[0].id;
+    let draft = link(cluster.site(2), &["B", "unheld"])
+        .await?
+        .drafts
+        .remove(0);
+    let late = elsewhere.approve_draft(&draft, None).await?[0].id;
     for erasure in complete(elsewhere, &[id, late]).await? {
         // The first keeps the outcome that it was complete with, and names the holder beside it.
         let (outcome, addenda) = if erasure.id == id {

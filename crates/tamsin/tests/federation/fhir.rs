@@ -96,15 +96,12 @@ async fn erasing_by_an_identifier_erases_the_patient_at_every_hospital() -> Resu
     );
     assert_eq!(holds(cluster.site(2), &["a", "z"]).await?, [true, false]);
 
-    // A second chart of one hospital needs a merge.
+    // A chart that comes after the erasure waits for an officer, even if it is merged with an erased one.
     let new = born_patient("new", &[(NATIONAL, "943")]);
     import(&cluster, &vouched, std::slice::from_ref(&new)).fails(4, "1 wait as drafts");
     let merged = linking(new, "replaces", json!({"reference": "Patient/z"}));
-    let returning = import(&cluster, &vouched, &[merged]);
-    assert_eq!(
-        returning.json(),
-        json!({"stored": 0, "unchanged": 0, "suppressed": 1})
-    );
+    import(&cluster, &vouched, &[merged]).fails(4, "wait as drafts");
+    assert_eq!(holds(cluster.site(2), &["new"]).await?, [true]);
     Ok(())
 }
 
@@ -570,8 +567,7 @@ async fn two_loads_that_share_record_numbers_leave_a_draft() -> Result<()> {
         )
         .succeeds();
     }
-    // One draft is for the other chart, and one for the numbers that it contests.
-    assert_eq!(drafts_awaited_by(&cluster, "a").await?.len(), 2);
+    assert_eq!(drafts_awaited_by(&cluster, "a").await?.len(), 1);
     assert_eq!(holds(cluster.site(1), &["a", "b"]).await?, [false, true]);
     Ok(())
 }
@@ -606,7 +602,7 @@ async fn a_system_joins_matching_charts_once_it_is_declared_to_name_a_person() -
     assert_eq!(drafts_awaited_by(&cluster, "early").await?.len(), 1);
     declare("site-2 national").succeeds();
     assert_eq!(drafts_after(&cluster, "year").await?, 0);
-    assert_eq!(drafts_after(&cluster, "other").await?, 2);
+    assert_eq!(drafts_after(&cluster, "other").await?, 1);
     assert_eq!(holds(cluster.site(2), &ids).await?, [true, false, true]);
 
     let stranger = born(patient("late", &[(NATIONAL, "N-year")]), "1990-01-01");

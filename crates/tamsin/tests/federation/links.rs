@@ -180,7 +180,7 @@ async fn a_holder_that_is_away_keeps_every_identifier_from_completing() -> Resul
 }
 
 #[tokio::test]
-async fn a_late_link_erases_only_if_its_sender_may() -> Result<()> {
+async fn a_late_link_waits_in_a_draft_whoever_sends_it() -> Result<()> {
     let cluster = hospitals().await?;
     let site = cluster.site(2);
     let token = access::create(&cluster.dir().join("site-2"), "ehr", &[Role::Index], None)?;
@@ -192,11 +192,9 @@ async fn a_late_link_erases_only_if_its_sender_may() -> Result<()> {
     assert_eq!(site.lookup(&waiting).await?, [None]);
     assert_eq!(gone(&cluster).await?, PERSON[..1]);
 
-    let opened = link(site, &PERSON).await?;
-    assert_eq!(
-        (opened.erasures[0].id, opened.drafts.len()),
-        (waiting[0], 0)
-    );
+    let again = link(site, &PERSON).await?;
+    assert_eq!((again.erasures.len(), &again.drafts), (0, &held.drafts));
+    site.approve_draft(&held.drafts[0], None).await?;
     complete(site, &waiting).await?;
     assert_eq!(gone(&cluster).await?, PERSON);
     retry(PATIENCE, || site.certificate(waiting[0])).await?;

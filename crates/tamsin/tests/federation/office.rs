@@ -395,14 +395,10 @@ async fn a_late_link_is_a_draft_like_any_other() -> Result<()> {
     let bob = person(&cluster, "bob", Role::Erase)?;
     let [gone, right, wrong] = ids(["gone", "right", "wrong"]);
     let erased = ask(&bob, "DSR-1", &gone).await?;
-    // Links open requests for as long as their sender could have erased as many alone.
-    let [other_gone, first, second] = ids(["other-gone", "first", "second"]);
-    ask(&bob, "DSR-2", &other_gone).await?;
-    let within_limit = [vec![other_gone.clone(), first], vec![other_gone, second]];
-    let opened = ann.link(&within_limit).await?.erasures;
-    assert_eq!(opened.len(), 2);
-    let requested_by = ann.erasure(opened[0].id).await?.requested_by;
-    assert_eq!(requested_by.as_deref(), Some("ann"));
+    // She uses up her limit, and so needs a second person for her own link.
+    for id in ids(["first", "second"]) {
+        ask(&ann, "DSR-2", &id).await?;
+    }
     ann.link(&[vec![gone.clone(), right.clone()]]).await?;
     assert_eq!(ann.status().await?.drafts, 1);
     let token = access::create(&cluster.dir().join("site-2"), "index", &[Role::Index], None)?;

@@ -55,7 +55,7 @@ async fn a_load_token_neither_joins_nor_parts_others_patients_through_shared_num
     forget(&cluster, "national|1").await?;
     let id = forget(&cluster, "site-2|B").await?;
     let erasure = cluster.site(2).erasure(id).await?;
-    assert_eq!(erasure.drafts.len(), 1);
+    assert_eq!(erasure.identifiers, 1);
     assert_eq!(held(cluster.site(2)).await?, "CD");
     assert_eq!(held(cluster.site(3)).await?, "BCD");
     Ok(())
@@ -94,8 +94,8 @@ async fn a_load_tokens_withdrawal_bars_no_other_hospitals_list() -> Result<()> {
 
     assert!(link(&other, &by_feed).await?.withdrawn.is_empty());
     link(&other, &["A", "national|2"]).await?;
-    forget(&cluster, "national|1").await?;
-    assert_eq!(held(cluster.site(2)).await?, "BCD");
+    let id = forget(&cluster, "national|1").await?;
+    assert_eq!(cluster.site(2).erasure(id).await?.drafts.len(), 1);
     Ok(())
 }
 
@@ -110,9 +110,13 @@ async fn a_late_link_does_not_carry_an_erasure_over_a_load_tokens_link() -> Resu
     forget(&cluster, "site-2|A").await?;
 
     let late = link(cluster.site(1), &["national|3", "national|1"]).await?;
-    assert_eq!(late.erasures.len(), 1);
+    let review = cluster.site(1).draft(&late.drafts[0]).await?.review;
+    (cluster
+        .site(1)
+        .approve_draft(&late.drafts[0], review.as_deref()))
+    .await?;
     let id = forget_but_for_drafts(&cluster, "national|1").await?;
-    assert_eq!(held(cluster.site(1)).await?, "BCD");
+    assert_eq!(held(cluster.site(1)).await?, "ABCD");
     assert_eq!(held(cluster.site(3)).await?, "ABCD");
     assert_eq!(cluster.site(2).erasure(id).await?.drafts.len(), 1);
     Ok(())

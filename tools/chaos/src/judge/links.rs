@@ -55,7 +55,7 @@ pub(super) fn erased_through_a_link(
     {
         return Some(Promise::WholePerson);
     }
-    // A late link that is no draft opens a request, which has its own pace.
+    // Approving a late link opens a request, which has its own pace.
     let linked = history.linked_throughout(patient, span);
     let is_due = state == State::Accepted || history.is_after_healing(span);
     (is_due && erased.any(|other| linked.contains(&other))).then_some(Promise::LateLink)

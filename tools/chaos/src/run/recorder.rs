@@ -311,10 +311,16 @@ impl Recorder {
             .await;
     }
 
+    /// Links with the authority to erase. A link that comes late is a draft, which the client then approves.
     pub(super) async fn link(&self, site: Site, pair: [Patient; 2]) -> bool {
         self.until_writable().await;
         let persons = &[self.patients.names_at(site, &pair)];
-        let request = |client| async move { Client::link(client, persons).await.map(drop) };
+        let request = |client| async move {
+            for draft in Client::link(client, persons).await?.drafts {
+                Client::approve_draft(client, &draft, None).await?;
+            }
+            Ok(())
+        };
         let exchange = |reply| Exchange::Link(pair, reply);
         self.call(site, request, exchange).await.is_some()
     }

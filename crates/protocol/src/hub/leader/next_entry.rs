@@ -111,7 +111,7 @@ impl LeaderState {
                 .map(|site| Event::CopyRoster { site });
             entry.events.extend(copying);
             entry.events.extend(self.quotas.take_notes(now));
-            if state.erasures().has_unjudged() || state.has_postponed_drafts() {
+            if state.erasures().has_unjudged() {
                 entry.events.push(Event::Judge(STEP_ERASURES));
             }
             if self.evidence.may_release_fences(state, now) {
@@ -493,7 +493,9 @@ fn answering_bytes(entry: &EntryBuilder, site: SiteId, call: &Call) -> usize {
             Query::Holders(named) | Query::FormerHolders(named) | Query::Unclaimed(named),
         ) => bytes(named.len()),
         Call::Query(Query::Withdrawn(pairs)) => bytes(pairs.len()),
-        Call::Query(Query::Preview(named)) => bytes(named.len() + links(named)),
+        Call::Query(Query::Preview(named) | Query::PreviewApprovals(named)) => {
+            bytes(named.len() + links(named))
+        }
         Call::Link(change) => bytes(call.pseudonyms() + links(&change.pseudonyms())),
         _ => 0,
     }

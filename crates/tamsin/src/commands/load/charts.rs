@@ -131,12 +131,8 @@ impl<'a> Assertions<'a> {
             .iter()
             .map(|identity| chart(identity).with_context(|| place(identity)));
         let charts: Vec<Chart> = charts.collect::<Result<_>>()?;
-        // The site doubts an undated merge whose other chart comes only in a later request.
-        let mut ordered = Vec::from_iter(std::iter::zip(identities, charts));
-        ordered.sort_by_key(|(_, chart)| chart.updated_at.is_none() && !chart.merged.is_empty());
-        let (identities, charts) = ordered.into_iter().unzip();
         Ok(Self {
-            identities,
+            identities: identities.iter().collect(),
             charts,
             systems,
         })

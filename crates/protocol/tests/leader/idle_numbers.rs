@@ -1,0 +1,99 @@
+//! A number that only a chart carries is never erased, and gets a draft once anything hangs on it.
+
+use tamsin_protocol::Relation::{Merged, Number};
+use tamsin_protocol::*;
+
+use crate::charts::{assertion, id, with_charts};
+use crate::links::{add, linked};
+use crate::script::Script;
+use crate::unsourced_links::{limited, link};
+
+/// Chart 10 is erased. It has the numbers 1 and 2 in each of three ways.
+fn after_erasure() -> [Script; 3] {
+    [Some(Number), Some(Merged), None].map(|relation| {
+        let mut script = with_charts(&[(10, 50, &[])]);
+        match relation {
+            Some(relation) => _ = script.send_chart(assertion(10, 50, &[1, 2], relation), false),
+            None => _ = [1, 2].map(|number| script.call(1, limited(link([10, number])))),
+        }
+        script.check_erasing(10, &[10], &[]);
+        assert_eq!(script.status(id(10)).unwrap().drafts, []);
+        assert_eq!(script.status(id(1)), None);
+        script
+    })
+}
+
+fn set_aside(script: &Script) -> Vec<Pseudonym> {
+    script.hub.state().set_aside_at(SiteId(2))
+}
+
+#[test]
+fn records_under_it_are_taken_and_stay_out_of_the_model_until_their_draft_is_cancelled() {
+    for mut script in after_erasure() {
+        assert_eq!(script.enrol(2, id(1)), Some(Reply::Done));
+        assert_eq!(set_aside(&script), [id(1)]);
+        let draft = script.draft_of(1).position;
+        assert_eq!(script.status(id(10)).unwrap().drafts, [draft]);
+        script.cancel_draft_of(1);
+        assert_eq!(set_aside(&script), []);
+        assert_eq!(script.fates(), [vec![10], vec![]]);
+    }
+}
+
+#[test]
+fn two_such_numbers_never_wait_under_one_id() {
+    for mut script in after_erasure() {
+        script.enrol(2, id(1));
+        let first = script.draft_of(1).position;
+        script.approve_draft_of(1);
+        script.enrol(2, id(2));
+        assert_ne!(script.draft_of(2).position, first);
+        assert_eq!(script.hub.state().draft(first), []);
+    }
+}
+
+#[test]
+fn a_chart_that_gets_it_later_waits_by_whichever_door_it_comes() {
+    let doors: [fn(&mut Script) -> Linked; 3] = [
+        |script| script.chart(20, 50, &[1]),
+        |script| linked(script.call(2, limited(link([20, 1])))),
+        |script| linked(script.call(2, add(&[&[id(20), id(1)]]))),
+    ];
+    for door in doors {
+        for mut script in after_erasure() {
+            script.enrol(2, id(20));
+            let reply = door(&mut script);
+            assert_eq!((reply.waiting.len(), reply.doubtful.len()), (0, 1));
+            assert_eq!(set_aside(&script), [id(20)]);
+            assert_eq!(script.status(id(10)).unwrap().drafts.len(), 1);
+            assert_eq!(script.status(id(20)), None);
+        }
+    }
+}
+
+#[test]
+fn so_does_a_chart_that_a_feed_links_before_it_loads_the_records() {
+    for mut script in after_erasure() {
+        script.call(2, limited(link([20, 1])));
+        script.enrol(2, id(20));
+        assert_eq!(set_aside(&script), [id(20)]);
+    }
+}
+
+#[test]
+fn so_does_a_chart_that_returns_from_a_lost_history() {
+    let lost = with_charts(&[(20, 50, &[1])]);
+    for mut script in after_erasure() {
+        script.enrol(2, id(20));
+        script.call(2, Call::RestoreRequests(lost.receipts(2)));
+        assert_eq!(set_aside(&script), [id(20)]);
+    }
+}
+
+#[test]
+fn a_later_request_for_it_covers_the_erased_chart() {
+    for mut script in after_erasure() {
+        script.call(1, Call::erase([id(1)]));
+        assert_eq!(script.status(id(1)).unwrap().identifiers, 2);
+    }
+}
