@@ -1,5 +1,7 @@
 # The backup of a site's keys held its records
 
+[`tamsin backup` and `tamsin restore`](backup-and-restore.md) have since replaced these shell commands, and `tests/test_backups.py` their tests.
+
 **How it showed.** A tester of the operator's tools mounted a site's mirror inside the site's folder. The backup of the keys, which is meant to be kept for good, then had every record, and no erasure reached it.
 
 **Cause.** The runbook packed the whole folder except `data/`.

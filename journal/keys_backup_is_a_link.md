@@ -1,5 +1,7 @@
 # The backup of a node's keys held only a link
 
+[`tamsin backup` and `tamsin restore`](backup-and-restore.md) have since replaced these shell commands, and `tests/test_backups.py` their tests.
+
 **How it showed.** A tester of the operator's tools made a site's folder a link to an encrypted disk, and followed the runbook. The backup of the keys succeeded, but held only the link.
 Once that disk was lost, the hospital could never attest its erasures.
 

@@ -41,7 +41,7 @@ These ran side by side on 10bef0c2, at a load of 100 to 200. No failed run was r
 | Promises with `mlp`, `mlp` alone and a Python learner, seeds 401002 to 401004 | All were kept, in 2.3M requests and 242 faults. |
 | Promises with `ridge`, seed 401001 | **Promise 66 broke once,** in 713,081 requests. A national number waited in a draft for which the judge knew no reason. We have not traced it. |
 | 50,000 simulator seeds, from 41000000 | **Seed 41033689 failed:** an identifier was erased although the officer was not shown it. We do not know whether the rules or the oracle are wrong. It fails at 06b20d1d too. |
-| Chaos at full size, seed 770105 | **It failed `recovers`** at its eighth fault, a crash during a recovery. After 300 s, the status of site-1 timed out. That status had taken up to 25 s before, and we have not proved that the load is the cause. Nothing else broke in 635,490 requests. |
+| Chaos at full size, seed 770105 | **It failed `recovers`** at its eighth fault, a crash during a recovery. After 300 s, the status of site-1 timed out. That status had taken up to 25 s before, and we have not proved that the load is the cause. Nothing else broke in 635,490 requests. [Traced and fixed since](status-waits-for-the-disk.md). |
 | The 268 earlier scripts | 260 passed. Seven of the others are [as before](outside-tests-of-50c21acd.md#the-earlier-scripts). `recovery_loses_complete_notice` timed out before its check, which we have not traced. |
 | Planted bugs, on 06b20d1d | Only 44 of 77 were tried. Of their 53 tests, 50 failed in the expected words. Those of `unknown-roster-holds-nobody` and `complete-before-the-rest-of-the-person` failed in other words, and that of `stale-members` ran out of time. One bug no longer built, and is mended. |
 | An upgrade from d5d8d780 to ae2e57ef under load, with a lost ledger afterwards | It passed. |

@@ -1,5 +1,7 @@
 # The runbook's restore deleted later audit reports
 
+[`tamsin backup` and `tamsin restore`](backup-and-restore.md) have since replaced these shell commands, and `tests/test_backups.py` their tests.
+
 **How it showed.** It was a lead from the independent test of the operator's tools. Signed reports that `tamsin audit` had written to `data/audits/` since the backup were gone after a restore.
 
 **Cause.** The restore emptied all of `data/` but the trail.

@@ -1,5 +1,7 @@
 # A restore merged a pilot's trail, whose limit on age erased real stays
 
+[`tamsin backup` and `tamsin restore`](backup-and-restore.md) have since replaced these shell commands, and `tests/test_backups.py` their tests.
+
 **How it showed.** An independent test of the operator's tools found it. A pilot and the real federation each had a `site-1`, and their backups shared a folder. The runbook's restore merged both trails, which put the pilot's limit in force.
 
 **Cause.** The restore judged whose a backup was by its file name, and a trail had no mark of its owner.

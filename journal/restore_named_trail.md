@@ -1,5 +1,7 @@
 # The restore took a trail's backup for one of the records
 
+[`tamsin backup` and `tamsin restore`](backup-and-restore.md) have since replaced these shell commands, and `tests/test_backups.py` their tests.
+
 **How it showed.** A tester of the operator's tools gave the runbook's restore a backup of the trail as `BACKUP`. It deleted every record, restored none, and exited with 0.
 
 **Cause.** It checked only that the archive had something under `data/`, which `data/office` is.

@@ -1,5 +1,7 @@
 # The restore runbook deleted everything and restored nothing
 
+[`tamsin backup` and `tamsin restore`](backup-and-restore.md) have since replaced these shell commands, and `tests/test_backups.py` their tests.
+
 **How it showed.** Where `data/` was a mount point, the runbook deleted every record, unpacked none, started the site and ended with status 0. It also left `keys.tar` readable by every user.
 
 **Cause.** `rm -rf` cannot remove a mount point, so `&&` skipped the `tar`, and nothing stopped at the error.

@@ -1,5 +1,7 @@
 # The restore runbook deleted the audit trail
 
+[`tamsin backup` and `tamsin restore`](backup-and-restore.md) have since replaced these shell commands, and `tests/test_backups.py` their tests.
+
 **How it showed.** A site came up on a new disk and began an empty trail. The runbook took that for the newest, and deleted the one that it had just restored.
 
 **Cause.** The runbook had to choose one trail, and no trail is sure to have all that another has. Each backup also replaced the last.

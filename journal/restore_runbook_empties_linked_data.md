@@ -1,5 +1,7 @@
 # The runbook still deleted everything where records lay on another disk
 
+[`tamsin backup` and `tamsin restore`](backup-and-restore.md) have since replaced these shell commands, and `tests/test_backups.py` their tests.
+
 **How it showed.** Where `data/` was a link, the backup had only that link, and the restore deleted every record and unpacked none.
 Where `data/records/` was a mount point, the restore emptied it and stopped. Where that folder was a link, the backup had no records and did not say so.
 

@@ -1,5 +1,7 @@
 # The restore took another hospital's trail
 
+[`tamsin backup` and `tamsin restore`](backup-and-restore.md) have since replaced these shell commands, and `tests/test_backups.py` their tests.
+
 **How it showed.** A tester who attacked [the restore's choice of trails](restore_unpacks_every_trail.md) named another site's backup in `TRAILS`. The restore exited with 0,
 and that hospital's references and names were merged into this one's trail for good.
 

@@ -1,5 +1,7 @@
 # The restore filled the disk with copies of the trail
 
+[`tamsin backup` and `tamsin restore`](backup-and-restore.md) have since replaced these shell commands, and `tests/test_backups.py` their tests.
+
 **How it showed.** A tester of the operator's tools made the runbook's daily backup 60 times, and then restored. The trail had 8 MiB, and the restore needed 279 MiB.
 It deleted `data/`, filled the disk, and left the site stopped.
 

@@ -13,7 +13,7 @@ These failures of fault tests had no proved cause. **Their records and logs are 
 | Seed 71001 had not recovered when the run gave up. | **Open; the disk is the likely cause.** No etcd member answered in time for a minute, and another federation on that disk slowed 200-fold in the same minutes. The run ended before the stall did. A run now waits five more minutes, which would tell the two apart. |
 | In seed 71010 a request took 3.5 s while a keeper was down. Two others took 1.9 s and 1.6 s. | **No wait for a keeper exists in the code; the machine is the likely cause.** `Held::is_saved` releases a request once a quorum has it, and a quorum of three or more includes the one further copy that a request needs. Its patience of 2 s is for federations of two. Requests had taken 2.4 s just before that fault. Five such scenes at a load near 100 have since had no request over 0.14 s. |
 | In seed 64006 a hub aborted as its file system was shut down. | **Probably deliberate; not proved.** At c5eeff2 `Shelf::get` panicked when it could not read a page, every panic aborts, and a file system that is shut down fails each read. We found no other panic on a disk's error in the hub or the ledger. `give_up` in the hub's database still stops it so. That costs time and no answer, and the run's other promises held. |
-| Chaos with seed 770105, at 40 hospitals, has no verdict since the keepers came. | **Open.** Its one long run at d5d8d780 broke no promise in 38 faults, and then failed `recovers`, since an emptied site's resend was still under way after 300 s, at up to 14 s for each load. Nobody has traced why the loads were so slow. It needs 25 minutes of a quiet machine, and was not run for this page. |
+| Chaos with seed 770105, at 40 hospitals, has no verdict since the keepers came. | **Open.** Its one long run at d5d8d780 broke no promise in 38 faults, and then failed `recovers`, since an emptied site's resend was still under way after 300 s, at up to 14 s for each load. Nobody has traced why the loads were so slow. It needs 25 minutes of a quiet machine, and was not run for this page. [It has since passed at 58204880](status-waits-for-the-disk.md). |
 | Promises 52 and 69 each broke once on the unreleased version, at a load near 1,000. | **Open.** Tasks then waited for the disk 96% of the time, and a lookup with no fault took 2.7 s. Nothing else is known. |
 | No whole run had the widened check. | **Open in part.** The limit on age now meets crashes, restored disks and a batch that waits. No whole run has had those, the overlapping faults or the default lease. Promises 74, 75 and 77 are still untested while members serve during retraining. Drafts of lists of stays meet no fault but a crash, and no real machine has lost power. |
 

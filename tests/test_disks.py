@@ -297,3 +297,28 @@ def test_a_trail_that_could_not_be_opened_is_opened_later(federation):
     (first,) = net.erase("site-1", ["of-DSR-1"])
     assert net.persist("site-1", f"/v1/erasures/{first}")["reference"] == "DSR-1"
     assert "gap" not in tamsin("trail", net.folder / "site-1")
+
+
+def test_a_site_tells_its_status_while_its_disk_hangs_in_a_recovery(federation, tmp_path) -> None:
+    net = federation(1, "--lease", "1s").start()
+    net.settle()
+    draft = net.folder / "site-1/data/recovery-log/configuration.new"
+    hang = ["-P", draft, "-e", "trace=fsync", "-e", "inject=fsync:delay_enter=1000s"]
+    site = net.processes["site-1"].pid
+    tracer = subprocess.Popen(["strace", "-f", "-qq", "-o", tmp_path / "calls", "-p", str(site), *hang])
+    try:
+        threads = Path(f"/proc/{site}/task")
+        eventually(
+            lambda: all("TracerPid:\t0" not in (it / "status").read_text() for it in threads.iterdir())
+        )
+        net.kill("hub-1")
+        shutil.rmtree(net.folder / "hub-1/data")
+        net.start("hub-1")
+        eventually(lambda: "tamsin recover" in str(status(net)))
+        assert net.call("site-1", "/v1/recovery", json={}).ok
+        eventually(lambda: "fsync(" in (tmp_path / "calls").read_text())
+        assert not status(net)["settled"]
+    finally:
+        tracer.kill()
+        tracer.wait()
+    net.settle()

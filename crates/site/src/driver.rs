@@ -28,6 +28,7 @@ use crate::log_writer::{self, LogTask};
 use crate::recovery_log::{self, RecoveryLog};
 use crate::served_log::{self, Lineage};
 use crate::serving::{Installed, Installer, Serving};
+use crate::status::View;
 use crate::systems::Systems;
 use crate::withheld::Withheld;
 
@@ -70,6 +71,7 @@ pub(crate) struct Driver {
     standby: Arc<crate::standby::Post>,
     leader: Option<(LinkId, mpsc::Sender<ToHub>)>,
     last_leader: Arc<AtomicU8>,
+    view_while_saving: tokio::sync::watch::Sender<Option<View>>,
     waiters: HashMap<CallId, Waiter>,
     /// Those who wait for the site to settle.
     settling: Vec<oneshot::Sender<()>>,
@@ -129,6 +131,7 @@ impl Driver {
             standby: Arc::clone(&site.standby),
             leader: None,
             last_leader: Arc::clone(&site.last_leader),
+            view_while_saving: site.view_while_saving.clone(),
             waiters: HashMap::new(),
             settling: Vec::new(),
             layout: site.config.layout,
@@ -407,7 +410,10 @@ impl Driver {
     fn remember(&self, name: &str, value: &impl serde::Serialize) -> bool {
         let is_kept = crate::KEPT_LOG_FILES.contains(&name);
         let twins = if is_kept { &self.log_twins[..] } else { &[] };
+        let view = View::while_saving(&self.rules, &self.serving);
+        self.view_while_saving.send_replace(Some(view));
         let saved = recovery_log::write_whole(&self.config.data_dir, twins, name, value);
+        self.view_while_saving.send_replace(None);
         if let Err(error) = &saved {
             tracing::error!(%error, "cannot save the recovery log's {name}; \
                 restart the site to try again");

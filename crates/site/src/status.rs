@@ -6,12 +6,13 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tamsin_learn::worth::Worth;
-use tamsin_protocol::site::Trouble;
+use tamsin_protocol::site::{Site as Rules, Trouble};
 use tamsin_protocol::{Digest, HospitalName, Quota, SiteId};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
 use crate::input::Input;
+use crate::serving::Serving;
 use crate::{Error, LeftOut, Site};
 
 /// A site's state at one moment.
@@ -48,6 +49,45 @@ pub struct Status {
     pub engine: tamsin_unlearn::Status,
 }
 
+/// What a status needs of the rules.
+pub(crate) struct View {
+    is_connected: bool,
+    /// Nothing is left to purge or publish after the installed version.
+    is_final: bool,
+    has_all_members: bool,
+    records_missing: bool,
+    hubs_voting: u32,
+    lease_ms: u64,
+    trouble: Option<Trouble>,
+    quotas_used_up: Vec<Quota>,
+    names: BTreeMap<SiteId, HospitalName>,
+}
+
+impl View {
+    fn of(rules: &Rules, serving: &Serving) -> Self {
+        Self {
+            is_connected: rules.is_connected(),
+            is_final: serving.installed().is_some_and(|it| it.is_final(rules)),
+            has_all_members: rules.has_all_members(),
+            records_missing: rules.records_missing() || rules.has_unknown_loss(),
+            hubs_voting: rules.hubs_voting(),
+            lease_ms: rules.lease_ms(),
+            trouble: rules.trouble(),
+            quotas_used_up: rules.quotas_used_up().to_vec(),
+            names: rules.governance().names().collect(),
+        }
+    }
+
+    /// For the time in which the driver waits for the disk. The rules stand still meanwhile, but work
+    /// may be queued for them, so the site is not at rest.
+    pub(crate) fn while_saving(rules: &Rules, serving: &Serving) -> Self {
+        Self {
+            is_final: false,
+            ..Self::of(rules, serving)
+        }
+    }
+}
+
 impl Site {
     /// How the site is doing.
     pub async fn status(&self) -> Result<Status, Error> {
@@ -56,22 +96,21 @@ impl Site {
         let engine = self.engine.status();
         let (serving, leader) = (Arc::clone(&self.serving), Arc::clone(&self.last_leader));
         let layout_trouble = self.layout_trouble.load().as_deref().cloned();
-        self.with_rules(move |rules| {
+        self.with_view(move |view| {
             let installed = serving.installed();
-            let is_at_rest =
-                engine.idle && installed.is_some_and(|installed| installed.is_final(rules));
+            let is_at_rest = engine.idle && view.is_final;
             let lacks_members = installed.is_some_and(|installed| installed.lacks_members);
             Status {
                 refusal: serving.predict(|_| ()).err(),
                 version: installed.map(|installed| installed.name),
                 is_at_rest,
-                settled: is_at_rest && !lacks_members && rules.has_all_members(),
-                leader: rules.is_connected().then(|| leader.load(Ordering::Relaxed)),
-                records_missing: rules.records_missing() || rules.has_unknown_loss(),
-                hubs_voting: rules.hubs_voting(),
-                lease_ms: rules.lease_ms(),
-                trouble: rules.trouble(),
-                quotas_used_up: rules.quotas_used_up().to_vec(),
+                settled: is_at_rest && !lacks_members && view.has_all_members,
+                leader: view.is_connected.then(|| leader.load(Ordering::Relaxed)),
+                records_missing: view.records_missing,
+                hubs_voting: view.hubs_voting,
+                lease_ms: view.lease_ms,
+                trouble: view.trouble.clone(),
+                quotas_used_up: view.quotas_used_up.clone(),
                 layout_trouble,
                 left_out: serving.left_out(),
                 worth: serving.worth(),
@@ -79,6 +118,29 @@ impl Site {
             }
         })
         .await
+    }
+
+    /// Has the driver run `read`, unless it is waiting for the disk and has left a view for that time.
+    /// An operator needs the status most when the disk is slow.
+    async fn with_view<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&View) -> T + Clone + Send + 'static,
+    ) -> Result<T, Error> {
+        let (read_there, serving) = (read.clone(), Arc::clone(&self.serving));
+        let asked = self.with_rules(move |rules| read_there(&View::of(rules, &serving)));
+        let mut left = self.view_while_saving.subscribe();
+        // The driver cannot take its view back, and go on, while that is being read.
+        let meanwhile = async {
+            left.wait_for(Option::is_some)
+                .await
+                .ok()?
+                .as_ref()
+                .map(read)
+        };
+        tokio::select! {
+            Some(answer) = meanwhile => Ok(answer),
+            answer = asked => answer,
+        }
     }
 
     /// How many hospitals belong to the federation.
@@ -90,8 +152,8 @@ impl Site {
     /// What people call those hospitals that have a name.
     pub async fn names(&self) -> Result<BTreeMap<SiteId, HospitalName>, Error> {
         let mut names = self.config.trust.names.clone();
-        self.with_rules(move |rules| {
-            names.extend(rules.governance().names());
+        self.with_view(move |view| {
+            names.extend(view.names.clone());
             names
         })
         .await
