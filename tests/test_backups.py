@@ -12,6 +12,7 @@ import signal
 import subprocess
 import tarfile
 import threading
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -258,6 +259,16 @@ def test_a_restore_can_leave_the_records_out(net, shelf) -> None:
     expect_records(net, 0, are_missing=True)
 
 
+def test_a_key_that_is_missing_is_put_back_and_a_later_setting_stays(net, shelf, tmp_path) -> None:
+    back_up(net, shelf)
+    net.kill(SITE)
+    set_mirror(net, tmp_path / "mirror")
+    (net.folder / SITE / "secret.key").unlink()
+    restore(net, shelf)
+    expect_records(net, 16)
+    assert "mirror" in tomllib.loads((net.folder / SITE / "site.toml").read_text())
+
+
 def test_a_running_node_is_not_restored(net, shelf) -> None:
     for node in (SITE, HUB):
         back_up(net, shelf, node=node)
@@ -429,6 +440,18 @@ def recover(net: Federation) -> None:
     """Until the sites have met a hub, there is nothing to recover."""
     eventually(lambda: "tamsin recover" in json.dumps(status(net)))
     tamsin("recover", net.folder, "--wait", "120s")
+
+
+def test_a_hub_that_began_an_empty_ledger_is_restored_and_keeps_that_one_aside(net, shelf) -> None:
+    back_up(net, shelf, node=HUB)
+    (erasure,) = net.erase(SITE, ["a"], "complete")
+    lose_data(net, HUB)
+    net.start(HUB)
+    eventually(lambda: "tamsin recover" in json.dumps(status(net)))
+    assert "before-restore-" in restore(net, shelf, node=HUB)
+    recover(net)
+    assert net.persist(SITE, f"/v1/erasures/{erasure}")["state"] == "complete"
+    net.erase(SITE, ["b"], "complete")
 
 
 @pytest.mark.parametrize("hubs", [1, 3])

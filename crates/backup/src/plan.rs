@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -38,10 +39,7 @@ impl Plan {
     /// a folder from which the needed ones are chosen.
     pub fn new(folder: &Path, backups: &[PathBuf], with_records: bool) -> Result<Self> {
         let (name, folder) = (shelf::node_name(folder)?, files::absolute(folder)?);
-        let has_keys = [SITE_SETTINGS, HUB_SETTINGS]
-            .iter()
-            .any(|it| folder.join(it).exists());
-        let node = has_keys.then(|| Node::open(&folder)).transpose()?;
+        let node = open_if_whole(&folder)?;
         node.as_ref().map(Node::check_disks).transpose()?;
         let locks = lock_out_node(&folder)?;
 
@@ -199,6 +197,19 @@ impl Plan {
     }
 }
 
+/// Nothing if the folder lacks a key or a setting that the node cannot start without.
+fn open_if_whole(folder: &Path) -> Result<Option<Node>> {
+    if !folder.join(SITE_SETTINGS).exists() && !folder.join(HUB_SETTINGS).exists() {
+        return Ok(None);
+    }
+    match Node::open(folder) {
+        Err(tamsin_node::Error::File { cause, .. }) if cause.kind() == ErrorKind::NotFound => {
+            Ok(None)
+        }
+        opened => Ok(Some(opened?)),
+    }
+}
+
 /// Takes the locks that a site and a hub take when they start, as far as their folders exist.
 pub(crate) fn lock_out_node(folder: &Path) -> Result<Vec<File>> {
     let locked = [DATA, RECORDS, LEDGER]
@@ -216,7 +227,7 @@ pub(crate) fn lock_out_node(folder: &Path) -> Result<Vec<File>> {
     locked.filter(|path| path.exists()).map(lock).collect()
 }
 
-/// For a folder that has no keys: the node's identity, whether it is a site, and the backup of its keys.
+/// For a folder that lacks keys: the node's identity, whether it is a site, and the backup of its keys.
 fn from_keys(
     folder: &Path,
     mut named: Vec<Contents>,
@@ -227,7 +238,7 @@ fn from_keys(
         (Some(keys), _) => keys,
         (None, Some(newest)) => Contents::read(&newest.path)?,
         (None, None) => refuse!(
-            "{} has no {SITE_SETTINGS} or {HUB_SETTINGS}, and none of these backups has the node's keys",
+            "{} lacks the node's keys or settings, and none of these backups has them",
             folder.display()
         ),
     };

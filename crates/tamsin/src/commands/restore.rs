@@ -13,7 +13,8 @@ use tamsin_backup::{LedgerOutcome, Plan, Restored};
 ///
 /// It deletes nothing. A site gets the backups' trails and records beside any that it still has, and
 /// purges whoever was erased since before it serves. A hub's ledger is moved aside, unless it already
-/// has every entry of the backup. Keys are put back only into a folder that has none.
+/// has every entry of the backup. Keys and settings are put back only if the node cannot start without
+/// them, and replace no file, so move a damaged one away first.
 ///
 /// From a folder of backups it takes a hub's newest, and each of a site's that no later one contains.
 /// Backups that were made with the shell commands of earlier releases are read too.
@@ -80,7 +81,8 @@ fn print_next_steps(folder: &str, restored: &Restored) {
     ));
     if restored.is_site {
         steps.push(format!(
-            "Read its status, which says if records are missing: tamsin status {folder}"
+            "Read its status, which says if records are missing: tamsin status {folder}\n     \
+             If some are, send them again, or restore an older -data.tar as well."
         ));
         steps.push(format!(
             "If the status says that the ledger was rolled back: tamsin recover {folder}"
