@@ -57,3 +57,15 @@ This proves nothing about records, because an erased patient and a lost one are 
 ## The timer makes no backup of records
 
 `tamsin backup` by itself backs up everything, since somebody who asks for a backup expects that. The shipped timer passes `--no-records`, because a default that ran unattended would keep every erased patient for another week, behind the back of the certificate.
+
+## The check under load
+
+`scripts/promises/restoring.py` backs every node up in turn while clients work, and has one site confirm a request, a completion, a link and a withdrawal. It then reboots every node, deletes its data and restores it, after killing the first try.
+A site is left with its trail, its mirror, a last backup of its trail, or nothing. Each hub gets a backup of any age. These runs used a debug build at a load near 100, and only the kinds of fault that are named.
+
+| program | faults | restores of every node | requests | result |
+|---|---|---|---|---|
+| Before the recovery log was kept with the trail; seed 1 | The restore alone | 1 | 10,697 | **Promise 221 broke 194 times,** and 14 other promises broke too. So the scene finds the real bug, as well as its eight planted lies. |
+| With that change; seed 1 | The restores alone | 2 | 20,122 | No violation. |
+| The same; seed 2, one hub | Also lost ledgers, emptied sites and a removal | 6 | 138,357 | No violation. |
+| The same; seed 3, `mlp` | Also a newcomer, a site left out, a backup that turns up, and overlapping losses | 3 | 120,412 | No violation. |
