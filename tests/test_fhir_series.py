@@ -620,6 +620,15 @@ def test_an_increment_by_post_loads_once_its_manifest_has_its_since(hospital: Ho
     assert hospital.load(full, posted) == (0, 3)
 
 
+def test_the_log_of_a_whole_series_may_be_named_with_its_folders(hospital: Hospital) -> None:
+    (parent := hospital.folder / "series").mkdir()
+    hospital.export(1, "$export", BOTH).rename(parent / "full")
+    last = hospital.download(2, {"_since": at(1)}, [pulse("anna", 1, 90)]).rename(parent / "monday")
+    listed = {"eventId": "status_complete", "eventDetail": {"outputFileCount": 1}}
+    (parent / "log.ndjson").write_text(f"{(last / 'log.ndjson').read_text()}\n{json.dumps(listed)}")
+    assert hospital.load(*parent.iterdir()) == (0, 3)
+
+
 def test_a_quiet_night_may_have_no_output(hospital: Hospital) -> None:
     full, quiet = hospital.export(1, "$export", BOTH), hospital.export(2, f"$export?_since={at(1)}", [])
     (quiet / "all.ndjson").unlink()

@@ -39,7 +39,7 @@ mod visits;
 
 pub use bulk::{Export, ExportError, read_export, read_export_as_of};
 pub use chart::Chart;
-pub use download::{is_manifest, open_text};
+pub use download::{is_log, is_manifest, open_text};
 pub use encounter::{Encounter, Location};
 pub use error::ChartError;
 pub use folders::{

@@ -17,7 +17,6 @@ use crate::line::Line;
 use crate::malformed::malformed;
 use crate::mapping::Mapping;
 use crate::moment::Moment;
-use crate::request::Kind;
 use crate::resources::{Patient, Resource, is_resource_id, printable, refuse_modifiers};
 use crate::skip::{Skip, Skipped};
 use crate::subject::Subject;
@@ -143,10 +142,10 @@ impl<'a> Server<'a> {
             Line::Other(resource, version) => (*resource, version),
             Line::Deleted(deletion, mut version) => {
                 version.updated = deletion.updated();
-                let kinds = [Kind::Patient, Kind::Encounter, Kind::Observation].map(Kind::name);
+                let kind = deletion.kind();
                 self.delete_one(&deletion.resource_type, deletion.id, version)?;
                 return Ok(Taken {
-                    kind: kinds.into_iter().find(|&it| it == deletion.resource_type),
+                    kind,
                     reports_loss: false,
                     is_subset: false,
                 });

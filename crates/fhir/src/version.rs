@@ -153,7 +153,7 @@ impl SoftDeletion {
         let Ok(resource) = serde_json::from_str::<Self>(text) else {
             return Ok(None);
         };
-        let is_used = ["Patient", "Encounter", "Observation"].contains(&&*resource.resource_type);
+        let is_used = resource.kind().is_some();
         let mut is_deleted = false;
         for (name, value) in resource.marks().filter(|_| is_used) {
             let value = value.to_lowercase();
@@ -188,6 +188,12 @@ impl SoftDeletion {
         let tags = listed("tag").filter_map(|tag| tag["code"].as_str());
         let marks = (fields.chain(extensions)).chain(tags.map(|code| (code, code.to_owned())));
         marks.filter(|(name, _)| name.to_lowercase().contains("delet"))
+    }
+
+    /// The name of its type, if stays are made of that type or depend on it.
+    pub fn kind(&self) -> Option<&'static str> {
+        let kinds = ["Patient", "Encounter", "Observation", "Location"];
+        kinds.into_iter().find(|&kind| kind == self.resource_type)
     }
 
     /// When it was deleted, if the server says.

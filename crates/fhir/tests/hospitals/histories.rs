@@ -263,6 +263,28 @@ proptest! {
     }
 
     #[test]
+    fn a_copy_that_is_joined_brings_its_exports_and_takes_none_away(
+        history in histories(),
+        (old, new) in (0..2_usize, 2..NIGHTS - 1),
+        is_dated: bool,
+    ) {
+        let loaded = |last| {
+            let mut site = Site::default();
+            site.load(&history, &series(0, last), is_dated, false);
+            site.0
+        };
+        let mut site = Site::default();
+        for copy in [loaded(new), loaded(old)] {
+            site.0.fill_from(&copy);
+            site.0.join_sources(&copy, &SECRET);
+        }
+        for last in [old, new + 1] {
+            site.load(&history, &series(0, last), is_dated, false);
+            prop_assert_eq!(site.state(), history.states[last.max(new)]);
+        }
+    }
+
+    #[test]
     fn a_fresh_start_and_its_increments_load_after_any_jobs(
         history in histories(),
         jobs in vec(jobs(), 0..4),

@@ -61,10 +61,10 @@ impl Chart {
                 .values_ms
                 .map(|time_ms| time_ms.max(whole_ms.unwrap_or(0)));
         }
-        let standing = self.standing(secret, encounter, sent, &offer);
         let mut revision = Revision::new(self, encounter, &sent.stay.rows);
         let changes = Changes::between(self.stay(encounter), &revision.rows);
         let cells = changed_cells(self.stay(encounter), &sent.stay.rows, &changes);
+        let standing = self.standing(secret, encounter, sent, &offer, &cells);
         let kind = if sent.is_vouched_for {
             Sent::VouchedFor
         } else {
@@ -137,6 +137,7 @@ impl Chart {
         encounter: u128,
         sent: &Exported,
         offer: &Offer,
+        cells: &[CellChange],
     ) -> Standing {
         if let Some(sources) = self.history.sources.get(&encounter) {
             let is_untouched = sources.describes(self.outcome(secret, encounter));
@@ -145,10 +146,15 @@ impl Chart {
                 continues: is_untouched && sources.is_continued_by(offer),
             };
         }
-        // Tables and earlier releases leave only times.
+        // Tables and earlier releases leave only times. A series with an export of the stay's time may still lack
+        // one of another selection, so it must also show that it undoes nothing.
         let times = self.times(encounter);
+        let is_new =
+            |cell: &CellChange| !cell.had_value && self.count_of(encounter, cell).is_none();
+        let undoes_nothing = self.was_state_of(encounter, sent)
+            || (cells.iter().all(is_new) && times.retractions.is_empty());
         let age = match offer.whole_ms() {
-            _ if sent.has_export_of(times.whole_ms) => Age::Current,
+            _ if sent.has_export_of(times.whole_ms) && undoes_nothing => Age::Current,
             whole_ms if is_later(times.whole_ms, whole_ms) => Age::Older,
             whole_ms if times.latest().is_some() && whole_ms >= times.latest() => Age::Current,
             _ => Age::Unknown,
@@ -175,19 +181,14 @@ impl Chart {
             return true;
         }
         let sources = self.history.sources.get(&encounter);
-        let count_of = |cell: &CellChange| {
-            let counts = self.history.versions.get(&(encounter, cell.hour))?;
-            let is_removed = self.row(encounter, cell.hour).is_none();
-            (counts.get(&cell.column).copied()).or(is_removed.then_some(0))
-        };
+        let count_of = |cell| self.count_of(encounter, cell);
         if sources.is_some_and(|sources| sources.is_outlived(offer))
             || cells.iter().any(|cell| count_of(cell) == Some(OVERRULED))
         {
             return false;
         }
         let only_adds = cells.iter().all(|cell| !cell.had_value);
-        let stored = digest_of_values(self.stay(encounter));
-        let had_stored_values = sent.provenance.states.contains(&stored);
+        let had_stored_values = self.was_state_of(encounter, sent);
         if standing.age == Age::Current {
             return only_adds || had_stored_values;
         }
@@ -210,6 +211,19 @@ impl Chart {
                         }
                 }
             }
+    }
+
+    /// Whether the stay had the stored values after some export of the series.
+    fn was_state_of(&self, encounter: u128, sent: &Exported) -> bool {
+        let stored = digest_of_values(self.stay(encounter));
+        sent.provenance.states.contains(&stored)
+    }
+
+    /// How many versions a cell has had, if a whole stay has corrected or removed it.
+    fn count_of(&self, encounter: u128, cell: &CellChange) -> Option<u32> {
+        let counts = self.history.versions.get(&(encounter, cell.hour))?;
+        let is_removed = self.row(encounter, cell.hour).is_none();
+        (counts.get(&cell.column).copied()).or(is_removed.then_some(0))
     }
 
     fn is_replaced_onset(&self, encounter: u128, sent_onset: u64, changes: &Changes) -> bool {

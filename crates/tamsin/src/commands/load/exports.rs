@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use tamsin_fhir::{
     Export, begins_with_unused_type, dates_export, describes_export, ensure_one_export,
-    exports_among, is_manifest,
+    exports_among, is_log, is_manifest,
 };
 
 const RESOURCE_ENDINGS: [&str; 4] = [".ndjson", ".ndjson.gz", ".jsonl", ".jsonl.gz"];
@@ -55,6 +55,9 @@ pub fn list_exports(paths: &[PathBuf], labels: &Path) -> Result<Vec<Vec<PathBuf>
             files.push(path.clone());
         }
         let home = home_of(path, &mut searched)?;
+        if is_log(path) && home.as_deref().is_some_and(is_parent_of_exports) {
+            continue;
+        }
         match exports
             .iter_mut()
             .find(|(other, _)| home.is_some() && *other == home)
@@ -96,6 +99,13 @@ fn home_of(path: &Path, searched: &mut HashMap<PathBuf, bool>) -> Result<Option<
         }
     }
     Ok(None)
+}
+
+/// Whether `folder` has exports in its folders, and no resources or manifest of its own.
+fn is_parent_of_exports(folder: &Path) -> bool {
+    let mut entries = fs::read_dir(folder).into_iter().flatten().flatten();
+    descriptions_in(folder).all(|file| is_log(&file))
+        && entries.any(|entry| descriptions_in(&entry.path()).any(|file| describes_export(&file)))
 }
 
 /// The files of `folder` itself that are named as a manifest or a log may be.
