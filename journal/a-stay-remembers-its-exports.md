@@ -35,7 +35,21 @@ The full export with Monday's increment then continues the stored list, and stor
 ## What the property test shows
 
 `crates/fhir/tests/hospitals/histories.rs` makes a server's history of six nights, in which values often return, and loads random jobs through the real reader and the real store: parts of series, series with a night missing, overlapping increments, and exports of only Patients or only laboratory results, with and without the flag.
-Its judge knows only the server's true states. It found no older value stored and none lost in 3,000 histories, and runs 1,000 each time. Two further properties demand that an honest series is never refused.
+Its judge knows only the server's true states. It found no older value stored and none lost in 3,000 histories, and runs 1,000 each time. Three further properties demand that an honest series is never refused, and that a joined copy brings its list along.
+
+We then switched off one rule at a time, with 1,000 histories for each property:
+
+| without | the properties |
+|---|---|
+| the list of statements | fail after 9 and 26 histories, both of which allow exports without manifests |
+| the check of a later full export | fail after 40 |
+| the clock of a series that continues the stored one | pass |
+| the demand that any other series is whole, and not only late | pass |
+| the start that later series must begin with | pass |
+| the times of a series that changes nothing | pass |
+
+We had expected all six to fail. With times, the rules overlap: the stay's own time or the check for missing increments refuses most of those jobs first, and the rest need rarer ones than 1,000 histories have.
+`tests/test_fhir_series.py` has a case for the clock and one for the fresh start. The other two rules rest on argument.
 
 ## The upgrade
 

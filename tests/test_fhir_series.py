@@ -629,6 +629,13 @@ def test_the_log_of_a_whole_series_may_be_named_with_its_folders(hospital: Hospi
     assert hospital.load(*parent.iterdir()) == (0, 3)
 
 
+def test_a_series_that_has_all_the_stored_resources_may_still_end_too_early(hospital: Hospital) -> None:
+    full = hospital.export(1, "$export", BOTH)
+    mistaken = hospital.export(2, "$export?_type=Patient", [BOTH[0] | {"gender": "male"}])
+    assert hospital.load(full, hospital.export(3, "$export?_type=Patient", BOTH[:1])) == (0, 2)
+    assert hospital.load(full, mistaken) == (1, 2)
+
+
 def test_a_quiet_night_may_have_no_output(hospital: Hospital) -> None:
     full, quiet = hospital.export(1, "$export", BOTH), hospital.export(2, f"$export?_since={at(1)}", [])
     (quiet / "all.ndjson").unlink()
