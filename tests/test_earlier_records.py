@@ -260,6 +260,8 @@ def test_a_hospital_is_unsure_until_the_patients_whom_no_id_explains_are_gone(up
     lose_records(net, "data/records")
     send(net, rows("MRN-2", [1]))
     assert unsure_sites(net, "MRN-3") == ["site-1"]
+    with pytest.raises(AssertionError, match="missing records"):
+        leave_out_others(net, "MRN-2")
     net.persist("site-1", "/v1/records/write-off", json={"all": True})
     assert unsure_sites(net, "MRN-4") == [] and status(net)["records"] == 1
     assert unsure_sites(net, "MRN-1") == ["site-1"], "a completion never changes"

@@ -26,9 +26,16 @@ impl Site {
         Ok(held.len())
     }
 
-    /// The patients whom no id explains.
+    /// The patients whom no id explains. It fails while a backup may bring back more of them.
     pub async fn unexplained(&self) -> Result<BTreeSet<Pseudonym>, Error> {
         self.ensure_caught_up().await?;
+        if !self.missing().await?.is_empty() || self.has_unknown_loss().await? {
+            return Err(Error::Invalid(
+                "nobody was left out, because this site is missing records; have them sent again or \
+                 written off, as `tamsin missing` shows, and then ask again"
+                    .into(),
+            ));
+        }
         Ok(self.engine.unexplained())
     }
 
