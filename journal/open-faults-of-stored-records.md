@@ -1,6 +1,7 @@
 # Which faults of stored records are still open?
 
-None of these is fixed. The fixes for [a clock that went back](correction_is_dropped_after_a_clock_went_back.md) and for [a copy from before a write-off](copy_from_before_a_write_off_is_trained_on.md) each leave a case open.
+None of these is fixed. The fixes for [a clock that went back](correction_is_dropped_after_a_clock_went_back.md) and for [a copy from before a write-off](copy_from_before_a_write_off_is_trained_on.md) each left a case open, and [both are now closed](what-an-old-copy-cannot-prove.md).
+We read the four below again for lost data and wrong answers, and found none: two make an erasure or a start wait, and two raise an alarm that a write-off ends.
 
 | fault | errs towards | a way that may work | its test |
 |---|---|---|---|

@@ -14,7 +14,7 @@ A spelling under which the successor has another stay is spared, since that is t
 
 Drafts and a limit on age have no id to make the keys from, so each load at a successor notes them. Only the five bytes that a stay's id uses are kept.
 
-**The cost** falls only on a successor, and in the ledger only for patients whom the old site may hold. We erased 3,000 stays such as `V-100001` in one request, in one run each on a very busy machine:
+**The cost** falls only on a successor, and in the ledger only for patients whom the old site may hold. We erased 3,000 stays such as `V-100001` in one request, in one run each on a very busy machine. The first column is a release build and the second a debug build, which overstates the times' difference:
 
 | | 58204880 | now |
 |---|---|---|
@@ -23,6 +23,9 @@ Drafts and a limit on age have no id to make the keys from, so each load at a su
 | seconds until complete | 3.8 | 15.0 |
 | bytes of records for each stay of four hours | 370 | 890 |
 | the old site's copy | remained | was gone |
+
+Long lists suffer most. In a debug build, 10,000 stays took 45 s. 30,000 took 250 s and 330 s in two runs, against 5 s for the release build of 58204880, and had to be sent again after a 503. A profile showed no hot spot: the hub simply has 15 times the ids.
+A call of 50,000 such ids held the leader for seconds, so calls for stays now have a tenth of that. It did not shorten the whole. A limit on age is less affected, since it erases 2,000 stays at a time.
 
 **What is left.** A jumble of capitals at the old site is missed, unless the successor was sent the same. So is another spelling of a stay that an earlier release stored at the successor, if a draft or a limit on age erases it before it is sent again.
 

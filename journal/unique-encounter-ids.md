@@ -17,7 +17,7 @@ No rule can mend that unasked: PhysioNet calls every stay `1`, and other tables 
 | Refuse loads until all earlier stays have been sent again | A source that has dropped its old stays could never declare. |
 | **Always note that hash, and try each new id against the patients whose stays lack it** | It is complete at once. It costs about 38 bytes a stay, and time until the old records have been sent again. |
 
-We loaded 1,000 new stays into a site at which 58204880 had stored 30,000 patients, on a machine with four times as many busy threads as cores:
+We loaded 1,000 new stays into a site at which 58204880 had stored 30,000 patients, with a debug build on a machine with four times as many busy threads as cores:
 
 | | seconds |
 |---|---|
