@@ -13,9 +13,14 @@ Three open bugs came from one gap. A cold start makes a survey, begins an [era](
 | Give the asking site a second receipt once it is told. | One more write to its disk on the main path. |
 | Begin an era at every change of leader. | Every open erasure goes to the keepers again, in the middle of a storm. |
 | **The ledger's own stands if a quorum has saved it.** | Chosen. Two quorums meet, so the other history was never reported. It needs no era and no clock. |
-| **Begin an era when only the keepers' word has ended a break.** | Chosen too, for a ledger that is later lost whole. That happens only once every lease has run out, so its cost does not matter. Each of two hospitals is a quorum, so they begin none. |
+| **Begin an era when only the keepers' word has ended a break.** | Chosen too, for a ledger that is later lost whole. A new leader whose sites hold leases begins none. Nor do two hospitals, each of which is a quorum. |
+| **Send no new account until a quorum has saved the start of its era.** | Chosen too. It is the promise of Paxos, and keeps two cold starts that were lost unseen from giving their history the higher era. It costs one round trip after a cold start. |
 
 The leader notes how far the keepers have saved in the entry that halts. A later leader must know it too, so an erasure that stays open for a second gets that note by itself.
+
+Two first tries were wrong. Holding back *every* copy until the era was saved kept an emptied keeper from catching up, which an existing test showed. And a trace of the simulator showed two further eras after each recovery, each of which would have copied every erasure again.
+
+**What is left.** Hubs that are resumed within one lease, and then change their leader before any site connects, begin no era. Their times can give way only if the ledger is then also lost whole, before the hospital with the other history returns.
 
 ## Replacing the keepers
 

@@ -27,6 +27,8 @@ impl Era {
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct LastEra {
     pub(crate) era: Era,
+    /// Its first entry.
+    pub(crate) began_at: LogIndex,
     /// Its last entry so far. The entries from a survey or a halt until the next era belong to none.
     pub(crate) through: LogIndex,
 }

@@ -25,7 +25,11 @@ impl State {
         if self.is_halted() || self.is_surveying() {
             return;
         }
-        let LastEra { mut era, through } = self.last_era;
+        let LastEra {
+            mut era,
+            mut began_at,
+            through,
+        } = self.last_era;
         if asks || through + 1 < now.log_index || through < self.started_at {
             if self.may_lack_reports() {
                 return;
@@ -35,6 +39,7 @@ impl State {
                 number: era.number + 1,
                 began_ms: now.time_ms,
             };
+            began_at = now.log_index;
             // The keepers' new accounts of these overrule any completion that nobody was told of.
             // Until a recovered ledger names keepers, they have been sent none of the later requests.
             let sent = if self.keepers().is_empty() {
@@ -46,7 +51,16 @@ impl State {
             self.note_given_back(open.into_iter());
         }
         let through = now.log_index;
-        self.last_era = LastEra { era, through };
+        self.last_era = LastEra {
+            era,
+            began_at,
+            through,
+        };
+    }
+
+    /// The first entry of the last era.
+    pub(crate) fn era_began_at(&self) -> LogIndex {
+        self.last_era.began_at
     }
 
     /// Whether the hospitals that a recovery has left out may have the only copies of something that

@@ -1,5 +1,6 @@
 //! What a client was shown stands, whatever comes back from a history that nobody was told of.
 
+use itertools::Itertools;
 use tamsin_protocol::*;
 
 use crate::completions::{BOTH, completed, finish, recovered};
@@ -182,14 +183,14 @@ fn times_that_nobody_was_told_give_way_after_two_cold_starts_were_lost() {
 }
 
 /// Three hospitals, of which the holder has the patient.
-fn three() -> Script {
+pub fn three() -> Script {
     let mut script = running(3);
     script.enrol(HOLDER, PATIENT);
     script
 }
 
 /// Only the holder is there, so it does all its part and nobody is told.
-fn unreported_of_three(mut script: Script) -> Script {
+pub fn unreported_of_three(mut script: Script) -> Script {
     script.stalled.extend([2, 3]);
     kill(&mut script, 2..=3);
     script.call(HOLDER, Call::erase([PATIENT]));
@@ -202,31 +203,61 @@ fn unreported_of_three(mut script: Script) -> Script {
 }
 
 /// The hub is resumed with its clock at `wall_ms`, and the other two hospitals connect to it.
-fn resumed_without_the_holder(mut script: Script, wall_ms: u64) -> Script {
+fn resumed_without_the_holder(mut script: Script, wall_ms: u64, has_leases: bool) -> Script {
     kill(&mut script, 1..=3);
     script.pass(50, &[]);
     (script.wall_ahead_ms, script.sites_ahead_ms) = (wall_ms, 60_000);
-    (2..=3).for_each(|site| script.show(hello_of(&script, site)));
+    for site in 2..=3 {
+        match has_leases {
+            true => script.hello_with_lease(site),
+            false => script.show(hello_of(&script, site)),
+        }
+    }
     script
+}
+
+/// The two histories come back to an empty ledger in either order.
+pub fn require_an_empty_ledger_to_take(reported: &Script, unreported: &Script) {
+    let [stale, kept] = [unreported.receipts(HOLDER), reported.receipts(BYSTANDER)];
+    for [first, second] in [[&stale, &kept], [&kept, &stale]] {
+        let mut script = Script::started(3, &[], false);
+        (1..=3).for_each(|site| script.show(reported.memory(site)));
+        script.call(HOLDER, Call::RestoreRequests(first.clone()));
+        script.call(HOLDER, Call::RestoreRequests(second.clone()));
+        assert_eq!(
+            verdict(&script),
+            verdict(reported),
+            "BUG: the times have changed"
+        );
+    }
 }
 
 #[test]
 fn what_a_resumed_hub_has_reported_stands_in_an_empty_ledger_whatever_its_clock() {
-    for wall_ms in CLOCKS_MS {
+    for (wall_ms, has_leases) in CLOCKS_MS.into_iter().cartesian_product([false, true]) {
         let mut unreported = three();
         unreported.wall_ahead_ms = 500_000;
-        let unreported = unreported_of_three(unreported);
-        let mut reported = resumed_without_the_holder(three(), wall_ms);
+        let mut reported = resumed_without_the_holder(three(), wall_ms, has_leases);
         reported.erase();
-        let [stale, kept] = [unreported.receipts(HOLDER), reported.receipts(BYSTANDER)];
-        for [first, second] in [[&stale, &kept], [&kept, &stale]] {
-            let mut script = Script::started(3, &[], false);
-            (1..=3).for_each(|site| script.show(reported.memory(site)));
-            script.call(HOLDER, Call::RestoreRequests(first.clone()));
-            script.call(HOLDER, Call::RestoreRequests(second.clone()));
-            assert_eq!(verdict(&script), verdict(&reported));
-        }
+        require_an_empty_ledger_to_take(&reported, &unreported_of_three(unreported));
     }
+}
+
+#[test]
+fn so_does_what_was_reported_after_cold_starts_that_no_quorum_had_saved() {
+    let cold = |entries: &[Entry], stalled: &[u16]| {
+        let mut script = Script::started(3, entries, false);
+        script.stalled.extend(stalled);
+        (1..=3).for_each(|site| script.hello(site, 0, Some(script.head(99))));
+        script.pass(1_000, &[1, 2, 3]);
+        script
+    };
+    let entries = three().entries;
+    let unreported = cold(&cold(&entries, &[2, 3]).entries, &[2, 3]);
+    let mut reported = cold(&entries, &[HOLDER]);
+    reported.wall_ahead_ms = 1_000_000;
+    reported.erase();
+    require_an_empty_ledger_to_take(&reported, &unreported_of_three(unreported));
 }
 
 #[test]

@@ -197,11 +197,23 @@ impl Continuity {
         };
         let is_assured =
             |since, other_heard_at| other_heard_at > Some(since) || has_keepers_word(since);
-        let (cleared_at, waiting) = (self.uncleared.other_heard_at, &self.uncleared.began_at);
-        let mut after_a_break = waiting.values().filter(|&&since| cleared_at < Some(since));
-        self.needs_era |= !keepers.is_empty()
-            && state.has_three_hospitals()
-            && after_a_break.any(|&since| has_keepers_word(since));
+        // A new leader whose sites hold leases begins no era, so that a storm is not copied again. A survey
+        // or a recovery has just begun one.
+        let has_led = self.unbacked.other_heard_at.is_some();
+        let sessions = if has_led {
+            &self.unbacked
+        } else {
+            &self.uncleared
+        };
+        let is_after_a_break = |&since: &Millis| {
+            let follows_doubt = self
+                .doubted_at
+                .is_some_and(|at| since < at + AFTER_DOUBT_MS);
+            sessions.other_heard_at < Some(since) && !follows_doubt
+        };
+        let mut waiting = sessions.began_at.values().copied().filter(is_after_a_break);
+        self.needs_era |=
+            !keepers.is_empty() && state.has_three_hospitals() && waiting.any(has_keepers_word);
         for sessions in [&mut self.uncleared, &mut self.unbacked] {
             let other_heard_at = sessions.other_heard_at;
             sessions

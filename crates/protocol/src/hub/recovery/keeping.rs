@@ -83,6 +83,8 @@ pub(in crate::hub) struct Keeping {
     pub(super) kept: Mark,
     /// Whether `kept` covers all that an earlier leader may have reported.
     has_inherited: bool,
+    /// How many entries the ledger had when this leader took office.
+    inherited_size: LogIndex,
     /// Since when `kept` has had requests that the ledger does not know to be saved.
     unnoted_since: Option<Millis>,
     /// See [`Precautions::waits_for_all_sites`].
@@ -103,6 +105,7 @@ impl Keeping {
             continuity: Continuity::new(state, now),
             kept: Mark { size, reach },
             has_inherited: false,
+            inherited_size: state.last_index(),
             unnoted_since: None,
             waits_for_all_sites: precautions.waits_for_all_sites,
         }
@@ -385,6 +388,12 @@ impl Keeping {
         let (guards, end) = (state.guards(), state.reach());
         let keepers = state.keepers();
         let at_keepers = Vec::from_iter(keepers.iter().map(|&site| self.saved_by(site).reach));
+        // A later history could number its era no higher than this one, if it lost that era's start unseen.
+        let is_era_unsaved = state.has_three_hospitals()
+            && self.kept.size.max(self.inherited_size) < state.era_began_at()
+            && !is_quorum(keepers, |site| {
+                self.saved_by(site).size >= state.era_began_at()
+            });
         let mut due = Vec::new();
         for (&site, saver) in &mut self.savers {
             // A handover may need the head of any site.
@@ -397,7 +406,13 @@ impl Keeping {
             let content = if belongs && keepers.contains(&site) {
                 (saver.drops_at, saver.has_dropped) = (None, false);
                 let has_news = saved.reach != end || saved.size < guards.decided_at;
-                (has_news || saver.needs_head).then_some(Content::Copies)
+                let needs_head =
+                    saver.needs_head || saved.size < guards.decided_at.max(state.era_began_at());
+                // A keeper that has lost copies gets those at once.
+                match is_era_unsaved && saved.reach.covers(saver.reach_at_hello) {
+                    true => needs_head.then_some(Content::Head),
+                    false => (has_news || saver.needs_head).then_some(Content::Copies),
+                }
             } else if guards.former.is_some() {
                 // A hospital that was just removed may be needed for the former guard's quorum.
                 (saved.size < guards.named_at).then_some(Content::Head)
