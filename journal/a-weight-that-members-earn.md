@@ -43,6 +43,6 @@ it is audited, retired and recomputed with that checkpoint, and leaves the contr
 - **That four epochs suit every size.** A pattern takes a number of steps to find, and not a number of passes. Eight epochs took that 1.7 to about 0.2, as did hospitals of 300,000 records. So a smaller shard now draws as many records as one of 300,000, in up to 12 epochs.
 - **That an unproven 0.1 is small enough.** It did no harm, but the upper end of a storm's cost came to 0.5 to 1.0 on real records, too near a refusal.
 
-Seeds 1 to 4 thus chose something. [The figures in the manual](../docs/base-and-members.md#what-members-add-and-what-a-storm-takes) are of later seeds. The four signs were all known when the width was chosen, so none of them is new to this learner.
+Seeds 1 to 4 thus chose something. [The figures in the manual](../docs/base-and-members.md#what-members-add-and-what-a-storm-takes) are of seeds 5 and 6, with the final settings: no gap is over 0.3, and real records gain -0.02 to +0.09. The four signs were all known when the width was chosen, so none of them is new to this learner.
 
 **What is left.** A hospital cannot find what its own records are too few to show. With 4 hospitals of 100,000 records and `rhythm`, eight epochs were still 1.8 below the pooled learner, and four were 9 below, since only one member found the sign and one hospital's word earns no weight.
