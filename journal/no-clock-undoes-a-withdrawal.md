@@ -2,12 +2,12 @@
 
 **The problem.** Positions come from the hub's clock, and two histories of the ledger can give them in the wrong order. [Remarks](clock_orders_two_histories.md) already say which retractions a restoration has seen, and which restorations a retraction has seen.
 But they were written only *in doubt*, after a cold start with a hospital unheard. That left two gaps. Release 9c4fe45 wrote none, so its confirmed restoration fell to an older withdrawal with no draft, as a script showed.
-And a hub that is resumed with its memory is in no doubt, while its clock is typically behind the lost entries. We wrote a test for that, and a lost restoration of which nobody was told overruled a confirmed withdrawal.
+And a hub that is resumed with its memory is in no doubt, while its clock is typically behind the lost entries. By our reading of the code, a lost restoration of which nobody was told could then overrule a confirmed withdrawal. Its test was written with the fix.
 
 | option | result |
 |---|---|
 | Replace the remarks by a version vector on each word. | Words are stored, so both sets of rules would stay. Not built. |
-| Write the remarks always. | Built first. It needs a cap for a feed that repeats one call every night, and four existing tests failed. Each withdrawal sent the keepers two subjects instead of one. A restoration lost to an older withdrawal from a ledger that had heard everybody, although that order is known. |
+| Write the remarks always. | Built first. It needs a cap for a feed that repeats one call every night, and four existing tests failed. One of them counted four times as many copies at a keeper. A restoration lost to an older withdrawal from a ledger that had heard everybody, although that order is known. |
 | **Write them unless every hospital has been heard since the newest session began.** | Chosen. No session outlasts a resumption, so then nobody can have a lost entry, and the positions are exact. A healthy federation pays nothing. |
 
 So a withdrawn link returns for sure only by a restoration that has seen that withdrawal, or that is known to be later. Otherwise it is a draft.

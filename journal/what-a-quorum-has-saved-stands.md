@@ -8,7 +8,7 @@ Three open bugs came from one gap. A cold start makes a survey, begins an [era](
 
 | option | why it was or was not chosen |
 |---|---|
-| The later request stands. | Wrong. A resumed hub takes a request without the keepers, and the *earlier* one may be the one that was reported. We saw this only when we wrote the opposite test. |
+| The later request stands. | Wrong. A resumed hub takes a request without the keepers, and the *earlier* one may be the one that was reported. We nearly built this, and a test now has that case. |
 | The ledger's own request stands while it is in service. | Wrong for the same reason. |
 | Give the asking site a second receipt once it is told. | One more write to its disk on the main path. |
 | Begin an era at every change of leader. | Every open erasure goes to the keepers again, in the middle of a storm. |
@@ -29,7 +29,7 @@ Two first tries were wrong. Holding back *every* copy until the era was saved ke
 The [earlier argument](a-hub-that-is-resumed.md#what-is-left) was that four keepers which die during an outage leave the same bytes. That is true, and so the choice is between a wait and a wrong answer. We now choose the wait, as a cold start does.
 No keeper is replaced until the sessions are cleared: by a lease that still runs, by the keepers, or by `tamsin recover --nothing-restored`.
 
-Looking for the mirror image, we found a second bug. The *lost* history may have replaced four keepers that were cut off, and a resumed hub that hears just those four took their word. So the keepers' word now also needs half of the members.
+Looking for the mirror image, we found a second bug by reading. The *lost* history may have replaced four keepers that were cut off, and a resumed hub that hears just those four took their word. So the keepers' word now also needs half of the members.
 
 ## A recovery adds no identifier
 
