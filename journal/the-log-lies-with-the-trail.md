@@ -36,7 +36,7 @@ We first meant to doubt the roster of a site with a lacking added head, as for i
 ## Consent
 
 With the logs kept, a restore of every node halts the federation, and a halt waits for `tamsin recover`. We first left it so. But the last release went on by itself after such a restore, and a dozen tests that follow its runbook would have waited for ever, as would an operator's script.
-Consent exists so that a hub cannot go back unnoticed. A site that an operator has put back to a head which the ledger has would have accepted that ledger in silence before. Its restore therefore counts as consent. A site that was not restored, or whose witness shows the loss, still waits for its operator.
+Consent exists so that a hub cannot go back unnoticed. A site that an operator has put back to a head which the ledger has would have accepted that ledger in silence before. So if only its added logs show the loss, that counts as consent. A site whose own head or witness shows it still waits for its operator.
 
 ## What is left of the trail
 
@@ -58,3 +58,5 @@ Backups of earlier releases have a trail and no log. The trail no longer writes 
 
 `test_refused_link_calls.py` and most of `test_lost_requests.py` and `test_restored_trails.py` demanded drafts and notices for what the ledger had lost. Their histories are now rows of one test, which demands that every preview and status is the same after the restore as before.
 `resent_restoration_erases_a_stranger…` now demands that nothing needs sending again. `restart_during_the_comparison…` raced a restart against a stamp, and now pauses the other hospitals to force that order.
+`test_restored_copies.py` judges how the records of two histories are joined when nobody notices the loss. A mirror's log now exposes it, so those tests take that log away.
+An outside script waited for a registry to ask for its list again after a restore. No request is lost any more, so we ran a copy without that wait.

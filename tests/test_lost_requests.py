@@ -279,3 +279,21 @@ def test_another_sites_log_is_left_alone(federation: Callable[..., Federation]) 
     (erasure,) = net.erase("site-1", ["patient"], "complete")
     assert "site-1" not in json.dumps(net.persist("site-1", f"/v1/erasures/{erasure}/holders"))
     assert (net.folder / "site-1/data/office/restored-2/recovery-log/notes").exists()
+
+
+def test_the_mirror_of_an_abandoned_history_gives_back_its_erasure(
+    federation: Callable[..., Federation], tmp_path: Path
+) -> None:
+    net = with_mirror(federation(1, "--lease", "2s")).start()
+    net.load("site-1", ["patient", "kept"])
+    back_up(net, tmp_path)
+    net.erase("site-1", ["patient"], "complete")
+    put_back(net, tmp_path)
+    abandoned = shutil.move(net.folder / "mirror", tmp_path / "abandoned")
+    net.start().settle()
+    assert not erasure_of(net, "patient")
+    net.kill("site-1")
+    shutil.rmtree(net.folder / "mirror")
+    shutil.move(abandoned, net.folder / "mirror")
+    net.start("site-1").settle()
+    assert erasure_of(net, "patient") and net.persist("site-1", "/v1/status")["records"] == 8

@@ -61,6 +61,9 @@ class Hospital:
             shutil.rmtree(self.net.folder / folder)
             if name:
                 shutil.copytree(self.backups / name / folder, self.net.folder / folder)
+        # As in an earlier release's mirror. Its log would expose the loss, and the alarm for every patient
+        # would then hide what these tests ask of the records alone.
+        shutil.rmtree(self.net.folder / MIRROR / "office/recovery-log", ignore_errors=True)
 
 
 @pytest.fixture

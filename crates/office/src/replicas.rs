@@ -465,6 +465,11 @@ impl Page {
     }
 }
 
+fn has_log(folder: &Path) -> bool {
+    let mut entries = fs::read_dir(folder).into_iter().flatten().flatten();
+    entries.any(|entry| entry.path().join("heads").exists() || has_log(&entry.path()))
+}
+
 /// A damaged database is set aside, and replaced by an empty one.
 fn open_or_salvage(folder: &Path) -> Result<Database, Fault> {
     let checked =
@@ -507,6 +512,8 @@ fn merge_restored(
         // The backup may have been made before an earlier restore was merged.
         merge_restored(database, &restored, owner, foreign)?;
         match merge() {
+            // The site takes recovery logs out only when it starts, and this folder has come since.
+            Ok(()) if has_log(&restored) => {}
             Ok(()) => fs::remove_dir_all(restored)?,
             Err(fault) if fault.is_damage() => {
                 let aside = folder.join(format!("{DAMAGED}{name}"));

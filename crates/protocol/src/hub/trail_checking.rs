@@ -96,7 +96,15 @@ impl EntryBuilder<'_> {
                 let is_missing = !is_limited && has_no_retraction;
                 let sender = sender(site, line, is_limited);
                 let has_outlived_it = |word: PatientLink| {
+                    // The ledger has then heard a withdrawal of this word, and has weighed the two itself.
+                    let is_later_retraction = |other: &PatientLink| {
+                        let is_same_list = other.list.hash == word.list.hash;
+                        !other.holds()
+                            && (other.state == LinkState::Withdrawn || is_same_list)
+                            && other.position.time_ms() >= word.position.time_ms()
+                    };
                     word.position.time_ms() < line.at_ms
+                        && !pair.words().iter().any(is_later_retraction)
                         && !pair.may_be_retracted(&word)
                         && self.may_cancel(sender, &word)
                 };

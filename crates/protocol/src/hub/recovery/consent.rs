@@ -4,8 +4,8 @@
 //! with the ledger, so that only a witness or a removed hospital shows the loss. Therefore no member is
 //! welcomed in a halt until the operator of any one of them has consented.
 //!
-//! An operator who has restored a site to a time that the ledger still has, and has added its later logs,
-//! has asked for this very recovery. That counts as consent.
+//! A site that has nothing against the ledger but its added logs was given those by an operator, who has
+//! thereby asked for this very recovery. That counts as consent.
 
 use crate::{Hello, SiteId, State};
 
@@ -31,9 +31,8 @@ impl Consent {
         let members = state.governance().membership().present();
         let has_begun = state.awaited().count() < members.count();
         let mut own_heads = hello.head.iter().chain(&hello.witnessed);
-        let was_restored_too = hello.may_have_forgotten
-            && own_heads.all(|signed| state.contains(&signed.head))
-            && hello.added.may_exceed(state);
+        let was_restored_too =
+            own_heads.all(|signed| state.contains(&signed.head)) && hello.added.may_exceed(state);
         self.is_given |= hello.recovering || was_welcomed || has_begun || was_restored_too;
     }
 }
