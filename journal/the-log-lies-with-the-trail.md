@@ -46,6 +46,7 @@ Backups of earlier releases have a trail and no log. The trail no longer writes 
 - **The site withholds its vouch.** We first designed a new condition for the end of a halt, and it needed its own way out for a site that dies. Without a vouch the halt simply waits for that site, and `--without` works as ever.
   Nothing is listed or done again until every hospital has given back its copies, since those have the first times.
 - **An ordinary start asks nothing.** Asking about four million requests would take about 500 round trips. A passed check is saved beside the site's own log, and counts only while that folder has its stamp. From then on the log has a receipt for whatever the trail gains.
+- **A trail that has passed, and has its log beside it, need not be read again.** We first failed the check of every emptied site whose mirror's trail was locked, and an earlier test rightly expects that site to serve. So the twins note a passed check too.
 - **A line that was written ahead of its call proves little.** Such requests and cancellations count only after a restore, only if no log covers them, and only past the ledger's last mark of that trail. An officer may dismiss them. Otherwise a call that a crash had cut off would halt the federation.
 
 ## What it costs

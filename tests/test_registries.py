@@ -169,7 +169,7 @@ def test_an_interrupted_list_is_trouble_until_it_is_sent_again_and_then_costs_on
     eventually(lambda: site.status()["trouble"] is None)
 
 
-def test_requests_that_the_ledger_has_lost_are_trouble_until_the_next_list_makes_them_again(
+def test_the_mirror_gives_back_the_requests_of_those_who_are_listed_and_of_those_who_left(
     federation: Callable[..., Federation], tmp_path: Path
 ) -> None:
     net = federation(1)
@@ -194,11 +194,8 @@ def test_requests_that_the_ledger_has_lost_are_trouble_until_the_next_list_makes
     net.start()
     run("recover", net.folder)
     site = client(net)
-    assert are_erased(net, ids(0, 14)) == [True] * 10 + [False] * 4
-    assert counts(site.registry(NAME).send(ids(0, 14), dry_run=True)) == (14, 4, 0)
-    eventually(lambda: "send it again" in (site.status()["trouble"] or ""))
-    site.registry(NAME).send(ids(0, 14))
     assert all(are_erased(net, ids(0, 16)))
+    assert counts(site.registry(NAME).send(ids(0, 14), dry_run=True)) == (14, 0, 0)
     assert [(one["listed"], one["state"]) for one in site.registries()] == [(14, "taken")]
 
 

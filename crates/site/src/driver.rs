@@ -408,7 +408,7 @@ impl Driver {
     /// This waits for the disk on the driver's thread, but only when an operator or a fault has
     /// changed something. Returns whether the value is saved.
     fn remember(&self, name: &str, value: &impl serde::Serialize) -> bool {
-        let is_kept = crate::KEPT_LOG_FILES.contains(&name);
+        let is_kept = name != log_format::LOSSES;
         let twins = if is_kept { &self.log_twins[..] } else { &[] };
         let view = View::while_saving(&self.rules, &self.serving);
         self.view_while_saving.send_replace(Some(view));

@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 
 use tamsin_node::TrailMarker;
 
-use crate::log_format::{CONFIGURATION, COPIES, FOLDER, HEADS, NOTES};
+use crate::log_format::{CHECKED_TRAIL, CONFIGURATION, COPIES, FOLDER, HEADS, NOTES};
 use crate::paired_file::are_alike;
 
 const OFFICE: &str = "office";
@@ -31,8 +31,10 @@ pub(crate) struct LogFolders {
     pub(crate) has_restored_trail: bool,
     /// Whether the data folder's trail has no twin beside it.
     pub(crate) has_bare_trail: bool,
-    /// Whether a plain file is in the place of each `office/`, so that no trail can lie there.
-    pub(crate) has_no_trail: bool,
+    /// Whether some disk has no trail.
+    pub(crate) lacks_a_trail: bool,
+    /// Whether some trail may have lines that no check has covered, and that no log has either.
+    pub(crate) has_unchecked_trail: bool,
 }
 
 impl LogFolders {
@@ -41,8 +43,14 @@ impl LogFolders {
         let mut folders = Self::default();
         let office = disks[0].join(OFFICE);
         folders.has_bare_trail = office.join(TRAIL).exists() && !office.join(FOLDER).exists();
-        folders.has_no_trail = disks.iter().all(|disk| disk.join(OFFICE).is_file());
         for office in disks.iter().map(|disk| disk.join(OFFICE)) {
+            let is_missing = |error: io::Error| {
+                matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory)
+            };
+            let has_no_trail = office.join(TRAIL).metadata().is_err_and(is_missing);
+            let checked = office.join(FOLDER).join(CHECKED_TRAIL);
+            folders.lacks_a_trail |= has_no_trail;
+            folders.has_unchecked_trail |= !has_no_trail && !checked.exists();
             // The trail says what is wrong with such a folder, and one bad disk of two stops nothing.
             if marker.claim(&office).unwrap_or(false) {
                 folders.gather(&office, &office, marker)?;
@@ -50,6 +58,12 @@ impl LogFolders {
                     let folder = office.display();
                     tracing::error!(%error, %folder, "cannot keep the recovery log beside the audit trail");
                 }
+            }
+        }
+        if folders.has_restored_trail {
+            folders.has_unchecked_trail = true;
+            for twin in &folders.twins {
+                _ = fs::remove_file(twin.join(CHECKED_TRAIL));
             }
         }
         Ok(folders)

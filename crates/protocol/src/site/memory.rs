@@ -58,6 +58,9 @@ pub struct Memory {
     /// If the audit trail has been checked against the ledger since this log was last restored: how many
     /// lines of earlier releases it had then.
     pub checked_trail: Option<u64>,
+    /// Whether each copy of the trail has passed a check, and has had a log beside it since. That log is
+    /// given back even if the trail cannot be read.
+    pub logs_cover_trail: bool,
     /// What the next check must cover.
     pub trail_scope: super::TrailScope,
     /// Where the site keeps whatever grows with its erasures. [`Self::spill_to`] sets it.

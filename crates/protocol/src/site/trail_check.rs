@@ -65,7 +65,7 @@ impl TrailCheck {
     /// Takes in the trail of a site that has just started, or nothing if that cannot be opened.
     pub(super) fn open(&mut self, memory: &Memory, trail: Option<OpenedTrail>) {
         self.scope = Some(memory.trail_scope);
-        self.has_passed_before = memory.checked_trail.is_some();
+        self.has_passed_before = memory.checked_trail.is_some() || memory.logs_cover_trail;
         self.earlier_lines = memory.checked_trail.unwrap_or_default();
         match trail {
             Some(trail) if memory.checked_trail == Some(trail.earlier_lines) => {}

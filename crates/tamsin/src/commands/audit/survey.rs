@@ -55,7 +55,10 @@ fn place(is_mirror: bool, path: &str) -> Place {
         KEPT_LOG_FILES.contains(&stem) || ["losses", "checked-trail"].contains(&stem)
     };
     let is_kept_log = |name: &str| name == "recovery-log" || name.starts_with("added-log-");
-    let is_kept = |name: &str| KEPT_LOG_FILES.contains(&name.trim_end_matches(".new"));
+    let is_kept = |name: &str| {
+        let stem = name.trim_end_matches(".new");
+        KEPT_LOG_FILES.contains(&stem) || stem == "checked-trail"
+    };
     match Vec::from_iter(path.split('/'))[..] {
         ["office", folder] if is_kept_log(folder) => Place::Folder,
         ["office", folder, name] if is_kept_log(folder) && is_kept(name) => Place::Bookkeeping,
