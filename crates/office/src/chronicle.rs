@@ -115,6 +115,7 @@ impl Chronicle {
             }
             (Action::Gap | Action::Unwitnessed, _) => self.gaps.push(Event {
                 witnessed: None,
+                is_logged: false,
                 ..event.clone()
             }),
             _ => {}

@@ -164,6 +164,7 @@ async fn each_route_admits_only_its_roles() {
             "POST /v1/erasures/preview",
             "POST /v1/erasures/stays",
             "POST /v1/erasures/stays/preview",
+            "POST /v1/recovery/lost",
             "POST /v1/registries/{name}/decisions",
             "POST /v1/registries/{name}/departures/name",
             "POST /v1/registries/{name}/list",

@@ -373,8 +373,10 @@ async fn a_token_opens_what_its_role_allows_until_it_is_revoked() -> Result<()> 
                     || path.starts_with("/v1/links"),
                 "{path}"
             );
-            let governs =
-                method != Method::GET && for_admins.iter().any(|start| path.starts_with(start));
+            // An officer, and not only an admin, confirms the erasures that a ledger has lost.
+            let governs = path != "/v1/recovery/lost"
+                && method != Method::GET
+                && for_admins.iter().any(|start| path.starts_with(start));
             assert!(
                 !governs || [status(&eraser).await, status(&auditor).await] == [403; 2],
                 "{path}"
