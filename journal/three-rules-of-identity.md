@@ -53,6 +53,7 @@ The price is that a third chart gets its own draft after the approval.
 - A feed can link a chart before it loads it. Where ids are shared, nothing then shows which end is the chart, and the chart got no draft. The leader now asks again when the id is enrolled.
 - After a recovery, the first check of a match demanded that both charts' numbers were back. One receipt is not enough for that, so a true match became a draft. Only evidence against a match now drops it.
 - An idle number that came back without its draft id woke under the id of a decided draft. A returned person's idle numbers now get new ids.
+- We dropped the wait for drafts that lie beyond another draft and another erasure, as inference. Four of 10,000 seeds with links showed that a promise rests on it, so it is back in ten lines.
 - Two seeds of the simulator ended with an open erasure, and we suspected the idle numbers. The cause was another change: a hospital may now attest that it stored nothing, and the oracle still counted it as a holder.
 
 ## The checks

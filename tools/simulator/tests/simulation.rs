@@ -345,3 +345,12 @@ fn seeds_that_once_failed_keep_every_promise() {
         }
     }
 }
+
+/// In the first, a draft without records leads on to another erasure, whose draft has some. The second
+/// needs the review of another order of the same call.
+#[test]
+fn seeds_that_once_failed_about_persons_keep_every_promise() {
+    for seed in [10_444, 41_033_689] {
+        run(Scenario::of(seed), None).unwrap();
+    }
+}

@@ -179,7 +179,8 @@ impl EntryBuilder<'_> {
                     if self.has_alias(&batch, order, false) {
                         self.take_aliases(&mut batch, order, request);
                     }
-                    if may_follow && !earlier.asked && earlier.position == position {
+                    let was_just_taken = !earlier.asked && earlier.position == position;
+                    if may_follow && was_just_taken && links_before.may_have_numbers() {
                         let reached = self.reach_as_previewed(&links_before, order);
                         let person = self.widen_person(&mut batch, site, order, position, &reached);
                         persons.push((order, person));
@@ -200,7 +201,7 @@ impl EntryBuilder<'_> {
                         erased_with: None,
                     };
                     let is_alone = self.links.is_alone(order.pseudonym);
-                    if !is_alone {
+                    if !is_alone && links_before.may_have_numbers() {
                         let reached = self.reach_as_previewed(&links_before, order);
                         let ways = ways_of(order, &reached);
                         batch.listed += self.note_reach(site, order, position, &reached, ways);
@@ -246,7 +247,10 @@ impl EntryBuilder<'_> {
             return Err(refusal);
         }
         self.restore_links(remarks, Vec::new());
-        for (order, person) in persons {
+        for (order, person) in persons
+            .into_iter()
+            .filter(|_| links_before.may_have_numbers())
+        {
             let (name, is_request) = (order.requester, order.approves.is_none());
             self.question_carriers(Author { site, name }, order.pseudonym, &person, is_request);
         }

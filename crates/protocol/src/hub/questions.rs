@@ -58,10 +58,14 @@ impl EntryBuilder<'_> {
 
     /// About how many other charts have a number of `person`.
     pub(super) fn carriers_around(&self, person: &BTreeSet<Pseudonym>) -> usize {
+        if !self.links.may_have_numbers() {
+            return 0;
+        }
+        let is_spared = |id: &Pseudonym| !person.contains(id) && !self.is_erased(*id);
         let numbers = person.iter().flat_map(|&id| self.links.neighbours(id));
-        let numbers = BTreeSet::from_iter(numbers.filter(|id| !person.contains(id)));
+        let numbers = BTreeSet::from_iter(numbers.filter(is_spared));
         let charts = numbers.into_iter().flat_map(|id| self.links.neighbours(id));
-        charts.filter(|chart| !person.contains(chart)).count()
+        charts.filter(is_spared).count()
     }
 
     /// Pairs the word of an `erased` chart on `number` with each of the `spared` charts' words on it.

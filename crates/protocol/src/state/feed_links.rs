@@ -12,7 +12,7 @@
 
 use itertools::Itertools;
 
-use super::{Pair, State};
+use super::{Graph, Pair, State};
 use crate::{PairRemark, PatientLink, Pseudonym, Remark, SiteId, Vocabulary};
 
 /// The pair that has the remark. It links nobody.
@@ -76,6 +76,13 @@ impl Pair {
     pub(super) fn may_be_limited(&self, word: &PatientLink) -> bool {
         let until = self.unsourced_until;
         self.is_limited(word) || until.is_some_and(|until| word.position.precedes(until))
+    }
+}
+
+impl Graph<'_> {
+    /// False only if every pair is a link from an index or an officer, so that no number needs judging.
+    pub(crate) fn may_have_numbers(&self) -> bool {
+        self.has_charts() || self.may_have_limited()
     }
 }
 

@@ -84,6 +84,8 @@ impl Identities<'_> {
     pub(crate) fn reach(&self, requested: Pseudonym) -> Reached {
         if self.graph.is_alone(requested) {
             return Reached::default();
+        } else if !self.graph.may_have_numbers() {
+            return self.reach_of_approval(requested);
         }
         let (own, mut reach) = (self.person(requested), self.reach_of_approval(requested));
         let carried = own.ids.iter().flat_map(|&id| self.numbers_of(id));

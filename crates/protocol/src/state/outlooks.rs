@@ -101,23 +101,27 @@ impl<'a> Holds<'a> {
         let is_stranger = |charts: &BTreeSet<Pseudonym>| {
             person.len() <= COMPARED_MAX && own.rules_out(&Stated::of(graph, charts))
         };
-        let mut waiting = Vec::new();
-        let alike = graph.search(erased, |from, to, joins| {
-            if state.erasures.locate(to).is_none() {
-                waiting.push((from, to));
+        let is_erased = |id| state.erasures.locate(id).is_some();
+        let mut awaits_draft = false;
+        // A draft without records may lead on to what another request has erased, and to its drafts.
+        let mut alike = graph.search(erased, |from, to, joins| {
+            if is_erased(to) {
+                return joins || !is_stranger(&[to].into());
+            } else if awaits_draft {
+                return false;
+            } else if !is_erased(from) {
+                return self.identities.person(from).ids.contains(&to);
+            } else if self.identities.is_idle(from, to) {
                 return false;
             }
-            joins || !is_stranger(&[to].into())
-        });
-        let awaits_draft = waiting.into_iter().any(|(from, to)| {
             let drafted = self.identities.person(to);
-            let is_held = |&id: &Pseudonym| state.erasures.waiting_for(id).next().is_some();
             // A link is somebody's word, which only an officer can overrule.
-            let is_linked = || self.identities.pair(from, to).has_link();
-            (self.has_unsure_member || drafted.ids.iter().any(is_held))
-                && !self.identities.is_idle(from, to)
-                && (is_linked() || !is_stranger(&drafted.ids))
+            let is_alike = self.identities.pair(from, to).has_link() || !is_stranger(&drafted.ids);
+            let is_held = |&id: &Pseudonym| state.erasures.waiting_for(id).next().is_some();
+            awaits_draft = is_alike && (self.has_unsure_member || drafted.ids.iter().any(is_held));
+            is_alike
         });
+        alike.retain(|&id| is_erased(id));
         let outlook = state.outlook_of(&alike, awaits_draft);
         let shared = person.iter().map(|&id| (id, Rc::clone(&outlook)));
         self.outlooks.extend(shared);
@@ -126,10 +130,13 @@ impl<'a> Holds<'a> {
 }
 
 impl State {
-    /// The erased identifiers that any pairs join to `erased`, whether or not they are strangers'.
+    /// The erased identifiers that any pairs or drafts join to `erased`, whether or not they are strangers'.
     pub(super) fn erased_around(&self, erased: Pseudonym) -> BTreeSet<Pseudonym> {
-        let graph = self.links.graph();
-        graph.search(erased, |_, to, _| self.erasures.locate(to).is_some())
+        let is_erased = |id| self.erasures.locate(id).is_some();
+        let waits = |id| self.vocabulary >= Vocabulary::THIRD && self.set_aside.contains(id);
+        let mut around = (self.links.graph()).search(erased, |_, to, _| is_erased(to) || waits(to));
+        around.retain(|&id| !waits(id));
+        around
     }
 
     pub(super) fn outlook_of(
