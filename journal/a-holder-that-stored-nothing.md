@@ -23,4 +23,7 @@ Only the outcome and the list of holders leave it out, and the verifier checks i
 
 **What remains.** A site that restarts between the enrolment and its attestation counts as a holder. Its disk then has the same bytes as an old backup of a site that did write, and died before it confirmed. Saying `not_found` there would be the worse error.
 
+**The simulator** failed about 2 seeds in 1,000 once this had landed. Such an erasure has found nobody, so it rightly waits while another hospital cannot say whom it has lost, but the judge took everybody on a roster for held.
+It now leaves out those who are attested as never stored. In return it checks each such claim against the loads that it has let write (`DeniedWritten`).
+
 **The test.** [A script](../tests/known_bugs/fixed/erasure_overtakes_a_first_load_and_says_erased.py) on real processes checks the statuses and the certificates of a patient whom nobody held, and of one whom only another hospital held.

@@ -136,6 +136,15 @@ pub(crate) struct Guarded {
     allowed: BTreeMap<SiteId, Patients>,
 }
 
+/// The patients of whom `attestation` says that their site never stored a record.
+pub fn never_stored(attestation: &tamsin_protocol::Attestation) -> Patients {
+    let no_work = tamsin_protocol::Work::nothing_stored();
+    let purges = attestation.purges.iter().filter(|it| it.work == no_work);
+    purges
+        .flat_map(|it| it.pseudonyms.iter().copied())
+        .collect()
+}
+
 impl Guarded {
     pub fn follow(&mut self, ledger: &State, events: &[Event]) -> Result<(), Violation> {
         if self.is_lost && matches!(events, [Event::Surveyed { .. }, Event::Absent(_), ..]) {
@@ -161,14 +170,21 @@ impl Guarded {
                     }
                     continue;
                 }
+                Event::Attest { site, attestation } => {
+                    let allowed = self.allowed.get(site).copied().unwrap_or_default();
+                    let written = allowed & never_stored(attestation);
+                    if !written.is_empty() {
+                        return Err(Violation::DeniedWritten(*site, written));
+                    }
+                    None
+                }
                 Event::Erase { .. }
                 | Event::Link(_)
                 | Event::Admit(_)
                 | Event::Enact(_)
                 | Event::Reconfigure { .. }
                 | Event::Confirm { .. }
-                | Event::Fence { .. }
-                | Event::Attest { .. } => None,
+                | Event::Fence { .. } => None,
                 Event::Halt { .. } | Event::Surveyed { .. } => {
                     self.is_lost = false;
                     continue;

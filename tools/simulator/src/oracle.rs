@@ -12,12 +12,12 @@ use tamsin_protocol::governance::{Change, Record, Unsound};
 use tamsin_protocol::hub::LinkId;
 use tamsin_protocol::{
     Claim, Configuration, Entry, ErasureRequest, ErasureStatus, Event, Finding, Genesis, Pseudonym,
-    RosterStatus, SiteId, Stage, State, Vocabulary, Work,
+    RosterStatus, SiteId, Stage, State, Vocabulary,
 };
 
 use crate::completions::{self, Completions};
 use crate::disk::Disk;
-use crate::keepers::{Copies, Guarded};
+use crate::keepers::{Copies, Guarded, never_stored};
 use crate::persons::{LinkViolation, Persons, forbid};
 use crate::reprieves::TimeLimits;
 use crate::{Counts, Patients, Scenario, stays};
@@ -50,6 +50,8 @@ pub enum Violation {
     UnguardedEnrolment(SiteId, Patients),
     #[error("{0} took {1:?} off its roster, though it may have written their records")]
     UnenrolledWritten(SiteId, Patients),
+    #[error("{0} attested that it never stored {1:?}, though it may have written their records")]
+    DeniedWritten(SiteId, Patients),
     #[error("a client was told more than is true, or less than was told before, about {0:?}")]
     WrongStatus(Patients),
     #[error(
@@ -187,8 +189,8 @@ pub(crate) struct Oracle {
     waiting: Patients,
     /// The sites that have said in this history that they cannot tell whom they have lost.
     unsure: BTreeSet<SiteId>,
-    /// Those of whom a hospital has attested that it had enrolled them, and stored nothing.
-    only_enrolled: Patients,
+    /// Whom each site has attested that it had only enrolled, in the ledger as it is now.
+    never_stored: BTreeSet<(SiteId, Pseudonym)>,
     /// The erasures that were purged in this history when [`Self::check_last_steps`] last looked.
     purges_checked: BTreeSet<Pseudonym>,
     /// What clients have been told.
@@ -281,7 +283,7 @@ impl Oracle {
             rolled_back: false,
             witness: None,
             unsure: BTreeSet::new(),
-            only_enrolled: Patients::default(),
+            never_stored: BTreeSet::new(),
             purges_checked: BTreeSet::new(),
             violation: None,
             leader: None,
@@ -307,9 +309,8 @@ impl Oracle {
                 && attestation.claim == Claim::Retrained
             {
                 self.retrained[usize::from(site.0) - 1] |= attestation.pseudonyms().collect();
-                let empty =
-                    (attestation.purges.iter()).filter(|it| it.work == Work::nothing_stored());
-                self.only_enrolled |= empty.flat_map(|it| it.pseudonyms.iter().copied()).collect();
+                let unstored = never_stored(attestation).pseudonyms();
+                self.never_stored.extend(unstored.map(|id| (*site, id)));
             }
         }
         let erasures = self.ledger.erasures().all().iter();
@@ -369,6 +370,16 @@ impl Oracle {
         rosters.flat_map(|it| it.iter().map(Pseudonym)).collect()
     }
 
+    /// Those of them whom a hospital has not attested that it never stored.
+    fn held(&self) -> Patients {
+        let listings = self
+            .ledger
+            .members()
+            .flat_map(|(site, member)| member.roster.iter().map(move |id| (site, Pseudonym(id))));
+        let held = listings.filter(|listing| !self.never_stored.contains(listing));
+        held.map(|(_, id)| id).collect()
+    }
+
     pub fn has_unsure_member(&self) -> bool {
         self.unsure.iter().any(|&site| self.ledger.belongs(site))
     }
@@ -417,7 +428,7 @@ impl Oracle {
     /// Those of the `open` erasures that have done all that they can until a person decides a draft, or
     /// writes a hospital's lost records off.
     pub fn awaiting_people(&self, open: Patients) -> Patients {
-        let (ledger, stored) = (&self.ledger, self.on_rosters() - self.only_enrolled);
+        let (ledger, stored) = (&self.ledger, self.held());
         let [_, drafted] = self
             .persons
             .awaiting_drafts(open, self.maybe_stored(), ledger);
@@ -476,6 +487,7 @@ impl Oracle {
         self.completions.roll_back();
         self.waiting = Patients::default();
         self.unsure.clear();
+        self.never_stored.clear();
         self.said_at.clear();
         self.guarded.roll_back(entries.len() as u64);
         for entry in entries {
