@@ -23,6 +23,9 @@ Only the outcome and the list of holders leave it out, and the verifier checks i
 
 **What remains.** A site that restarts between the enrolment and its attestation counts as a holder. Its disk then has the same bytes as an old backup of a site that did write, and died before it confirmed. Saying `not_found` there would be the worse error.
 
+We also rolled the ledger back after the completion, to three moments, each with and without a restart of the site. All six certificates verified and said `not_found`.
+In the two runs whose ledger kept the enrolment and lost the attestation, the site purged again and got an addendum, as any hospital does that turns up in a recovery. No receipt records the claim, so that errs towards naming a holder.
+
 **The simulator** failed about 2 seeds in 1,000 once this had landed. Such an erasure has found nobody, so it rightly waits while another hospital cannot say whom it has lost, but the judge took everybody on a roster for held.
 It now leaves out those who are attested as never stored. In return it checks each such claim against the loads that it has let write (`DeniedWritten`).
 

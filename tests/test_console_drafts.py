@@ -103,6 +103,18 @@ def test_an_id_that_a_links_draft_erases_goes_under_its_patients_request(
     expect(page.get_by_role("row", name="The case reference")).to_have_count(2 if asked_at == "site-1" else 0)
 
 
+def test_late_charts_that_their_sender_erases_go_under_their_patients_requests(start: Start) -> None:
+    net = start()
+    for asker, number in ("ann", "N-1"), ("bob", "N-2"):
+        client(net, asker).erase([number], reference=f"case of {asker}")
+    charts = [{"id": chart, "numbers": [number]} for chart, number in (("anna", "N-1"), ("bert", "N-2"))]
+    headers = {"Authorization": f"Bearer {token_of(net, 'index', 'admin')}"}
+    net.persist("site-1", "/v1/charts", json={"charts": charts}, headers=headers)
+    found = net.persist("site-1", "/v1/erasures/find", json={"patient_ids": ["anna", "bert"]})["erasures"]
+    shown = [(each["reference"], each["requested_by"], each["approved_by"]) for each in found]
+    assert shown == [("case of ann", "ann", "index"), ("case of bob", "bob", "index")]
+
+
 def test_a_search_tells_a_waiting_stay_from_its_patient_and_finds_the_stays_of_linked_ids(
     start: Start, page: Page
 ) -> None:

@@ -155,6 +155,17 @@ def test_the_share_counts_all_parts_of_a_list_and_all_linked_charts(net: Federat
     assert (still_held(net), trouble(net)) == (400, "")
 
 
+def test_the_share_counts_the_charts_that_carry_a_listed_number(net: Federation) -> None:
+    charts = [{"id": id, "numbers": [f"N-{id}"], "birth_date": "1950-03-04"} for id in PATIENTS[:600]]
+    net.persist("site-2", "/v1/charts", json={"charts": charts})
+    registry, numbers = client(net).registry(NAME), [f"N-{id}" for id in PATIENTS[:600]]
+    for _ in range(2):
+        registry.send(numbers[:10], first=True)
+    with pytest.raises(tamsin.ApprovalRequired, match="590 of the 990"):
+        registry.send(numbers)
+    assert still_held(net) == 990
+
+
 def test_a_review_that_showed_a_small_share_does_not_cover_a_large_one(net: Federation) -> None:
     registry, later = client(net).registry(NAME), STRANGERS[:600]
     shown = registry.send([PATIENTS[0], *later], first=True, dry_run=True)

@@ -1,11 +1,13 @@
 //! Which of the requests that this site took has caused an erasure. The others only asked again.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 
 use tamsin_client::shapes::{Request, Timestamp};
-use tamsin_protocol::{Asker, ErasureStatus, LogIndex, Pseudonym};
+use tamsin_office::Patients;
+use tamsin_protocol::{Asker, ErasureStatus, LogIndex, Pseudonym, WaitingLink};
 
 use crate::app::App;
+use crate::review::Review;
 
 /// The request that caused this erasure, if this site took it and its audit trail still has it.
 pub fn cause_of(app: &App, status: &ErasureStatus) -> Option<Request> {
@@ -53,6 +55,25 @@ pub fn behind_draft<'a>(
             on_behalf_of: None,
         })
     })
+}
+
+/// Divides the `review` of some waiting `links` by the askers and the cases that are [behind](behind_draft) them.
+pub async fn by_case(
+    app: &App,
+    review: &Review,
+    links: &[WaitingLink],
+) -> Result<Vec<(Request, Patients)>, tamsin_site::Error> {
+    let erased = links.iter().map(|each| each.erased).collect();
+    let erasures = app.site.lookup(erased).await?;
+    let mut behind = HashMap::new();
+    for (each, status) in links.iter().zip(erasures) {
+        let lost = || tamsin_site::Error::unavailable("the ledger has lost an erasure meanwhile");
+        let request = behind_draft(app, status.iter()).ok_or_else(lost)?;
+        behind.entry(each.waiting().pseudonym).or_insert(request);
+    }
+    let parts = review.patients_by(|id| (&behind[&id].requested_by, &behind[&id].reference));
+    let with_request = |patients: Patients| (behind[&patients.asked()[0]].clone(), patients);
+    Ok(parts.into_values().map(with_request).collect())
 }
 
 /// The requests that this site took for an erasure: its cause, and the first few of the others.

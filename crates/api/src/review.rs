@@ -1,7 +1,7 @@
 //! Whom a request would erase. What is shown, approved, counted, recorded and sent to the ledger all
 //! comes from one [`Review`], so that a link which arrives in between cannot add anybody.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use tamsin_client::shapes::LinkedIdentifier;
 use tamsin_office::Patients;
@@ -28,6 +28,7 @@ pub fn link_position(id: &str) -> Option<Position> {
 }
 
 /// The identifiers that were asked for, and those that links add to each.
+#[derive(Default)]
 pub struct Review {
     asked: Vec<Pseudonym>,
     /// For each of `asked`. Absent if the ledger is to follow whatever links it has.
@@ -105,6 +106,22 @@ impl Review {
         let linked = self.linked().into_iter();
         let linked = linked.map(|(identifier, _)| identifier.pseudonym);
         Patients::new(&self.asked, linked)
+    }
+
+    /// The same in parts, each of the identifiers whose asked ones have one `key`.
+    pub fn patients_by<K: Ord>(&self, key: impl Fn(Pseudonym) -> K) -> BTreeMap<K, Patients> {
+        let mut parts = BTreeMap::<K, Self>::new();
+        for (index, &id) in self.asked.iter().enumerate() {
+            let part = parts.entry(key(id)).or_default();
+            part.asked.push(id);
+            if let Some(linked) = &self.linked {
+                part.linked
+                    .get_or_insert_default()
+                    .push(linked[index].clone());
+            }
+        }
+        let parts = parts.into_iter();
+        parts.map(|(key, part)| (key, part.patients())).collect()
     }
 
     /// What to send to the ledger.

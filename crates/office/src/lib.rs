@@ -299,15 +299,24 @@ impl Office {
         Ok(Ruling::Draft(id))
     }
 
-    /// Takes a request only if `who` needs no second person for it, and says whether it did.
-    pub fn request_alone(&self, who: &str, patients: Patients, detail: &str) -> bool {
-        let event = patients.in_event(Event::new(Action::ErasureRequested, who).detail(detail));
+    /// Takes the `parts` of a request only if `who` needs no second person for them all, and says
+    /// whether it did. Each goes under the name and the case of the earlier request that is beside it.
+    pub fn request_alone(&self, who: &str, parts: &[(Request, Patients)], detail: &str) -> bool {
+        let all = parts.iter().flat_map(|(_, patients)| patients.all());
+        let all = Vec::from_iter(all.copied());
         let mut register = lock(&self.register);
-        let is_allowed = !register.needs_approval(who, &event.pseudonyms, event.at);
-        if is_allowed {
-            self.append(&mut register, event, Urgency::Awaited);
+        if register.needs_approval(who, &all, Timestamp::now()) {
+            return false;
         }
-        is_allowed
+        for (earlier, patients) in parts {
+            let event = Event {
+                asked_by: Some(earlier.requested_by.clone()),
+                reference: earlier.reference.clone(),
+                ..Event::new(Action::ErasureRequested, who).detail(detail)
+            };
+            self.append(&mut register, patients.in_event(event), Urgency::Awaited);
+        }
+        true
     }
 
     /// The requests that this site took for an erasure, oldest first.

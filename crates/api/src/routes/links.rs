@@ -21,6 +21,7 @@ use utoipa::IntoParams;
 use super::drafts;
 use super::erasures::receipt;
 use crate::app::App;
+use crate::askers;
 use crate::extract::{Check, Object, Params, Who, limit_ids};
 use crate::own_hospital::{is_limited, require_own_ids};
 use crate::problem::{Refusal, Result};
@@ -366,10 +367,8 @@ pub(super) async fn erase_late_ends(
     }
     app.deposits.ensure_limits_are_known().await?;
     let review = Review::of_approval(app, drafts::waiting_ends(&late)).await?;
-    if !app
-        .office
-        .request_alone(who, review.patients(), "by a link")
-    {
+    let parts = askers::by_case(app, &review, &late).await?;
+    if !app.office.request_alone(who, &parts, "by a link") {
         return Ok(Vec::new());
     }
     app.office.sync().await?;
