@@ -6,6 +6,23 @@ the sketch that we had before any code. F is the cost of one full retrain.
 
 The entries use today's names, but quote commands as they were run. To read the commits that they cite, see [the words](the-words.md).
 
+## Rules that replaced guesses
+
+After 58204880 we stopped patching four designs whose fixes kept breeding bugs. [Where those redesigns stand](where-the-redesigns-stand.md) has what was met, what was missed and every check.
+
+- [Three rules of identity](three-rules-of-identity.md): only stated identity joins, a number reaches one hop, and all else is a draft.
+- [A long request of links is one entry](a-long-request-is-one-entry.md), and its pairs follow.
+- [No clock undoes a withdrawal](no-clock-undoes-a-withdrawal.md), and [what a quorum has saved stands](what-a-quorum-has-saved-stands.md).
+- [A list says whom it found](a-list-says-whom-it-found.md), and [a holder may have stored nothing](a-holder-that-stored-nothing.md).
+- [The recovery log lies with the audit trail](the-log-lies-with-the-trail.md), so the trail never writes to the ledger. [Which of its lines is the request?](which-line-is-the-request.md)
+- [Backups without a stop, and a restore that only adds](backup-and-restore.md). [Why a status waited for the disk](status-waits-for-the-disk.md).
+- [A stay remembers its exports](a-stay-remembers-its-exports.md), and [an export is one folder with its manifest](what-one-export-is.md).
+- [What is present but unreadable](present-but-unreadable.md) never counts as absent.
+- Stored records: [dated hours](a-dated-hour-needs-a-time.md), [old copies](what-an-old-copy-cannot-prove.md), [unique encounter ids](unique-encounter-ids.md), [spellings at a predecessor](spellings-at-a-predecessor.md) and [patients whom no id explains](patients-whom-no-id-explains.md).
+- [What the missing members are worth](what-members-are-worth.md), and [a weight that members earn](a-weight-that-members-earn.md).
+- [One wire format for each release](one-wire-format.md).
+- [PyTorch without its libraries for GPUs](pytorch-without-a-gpu.md): why the tests still install those.
+
 ## Learning
 
 - [A learner that subtracts](a-learner-that-subtracts.md): least squares makes erasure a subtraction, and cost no accuracy.
@@ -172,32 +189,20 @@ One page for each: how it showed, its cause, the fix and its test, and what the 
 
 ### Open
 
-- [A true merge is doubted although its duplicate came first](true_merge_is_doubted_though_its_duplicate_came_first.md)
-- [A long request whose last rows join its people stands in part](long_request_whose_last_rows_join_its_people_stands_in_part.md)
-- [A restored linked id is a request in another hospital's name](restored_linked_id_is_a_request_in_another_hospitals_name.md)
-- [A repeat during a halt hides a lost request](repeat_during_a_halt_hides_a_lost_request.md)
-- [An erased patient's date of birth can be guessed](erased_patients_date_of_birth_can_be_guessed.md)
-- [An earlier release's restoration falls to a fast clock](earlier_releases_restoration_falls_to_a_fast_clock.md)
-These are the [known issues](../docs/known-issues.md). Most are fixed in part, and their pages say what remains.
+These are among the [known issues](../docs/known-issues.md) and the [limits](../docs/limits.md). Most are fixed in part, and their pages say what remains.
 
-- [A restored erasure looks like a request that nobody made](restored_erasure_is_a_request_that_nobody_made.md)
-- [An erased patient was served before a restored trail was read](erased_patient_is_served_before_a_restored_trail_is_read.md)
-- [A restore of every node loses records without an alarm](restore_of_every_node_loses_records_without_an_alarm.md)
+- [An erased patient's date of birth can be guessed](erased_patients_date_of_birth_can_be_guessed.md)
 - [Without a base, a storm's fence waits for members](members-travel-apart.md#what-it-gained)
 - [A new leader needed 20 s for its welcomes after many storms](four-hundred-hospitals.md#open-a-new-leader-after-many-storms)
 - [The system `MRN` joined two hospitals' patients](fhir_local_system_name_joins_hospitals.md)
 - [A site that lacks nothing says `records_missing` after it and the hubs were restored](which-hour-is-newer.md#what-is-left)
-- [A storm cost eleven points, in silence](storm_loses_accuracy_silently.md)
 - [An erasure while members travel stops predictions](erasure_while_members_travel_stops_predictions.md)
-- [A lost disk made a site forget an audit](killed_audits_frozen_worker_is_forgotten_with_a_lost_disk.md)
 - [A running site forgot a frozen audit when its disk went](running_site_forgets_a_frozen_audit_when_its_disk_goes.md)
-- [A plan and an invitation at once pass the budget](plan_and_invitation_at_once_pass_the_budget.md)
 - [Two invitations at once passed the budget](two_invitations_at_once_pass_the_budget.md)
 - [Requests get 503 once half the hospitals have closed, and lookups while too few keepers are up](attack-on-the-keepers.md)
 - [A hub's memory grew with every load](hub_growth.md)
 - [`records_missing` stayed true after a full resend](records_missing_never_clears.md)
 - [Every welcome lists all of a site's erased stays](attack-on-stays-and-registries.md#what-is-left)
-- [The console does not count another hospital's overdue draft](console_does_not_count_another_hospitals_overdue_draft.md)
 - [Sign-in fails over ES512, or over a claim that the site does not use](sign_in_fails_over_es512_or_a_field_that_the_site_does_not_use.md)
 - [Which limits have no fix, and why?](limits-without-a-fix.md)
 - [Does every open bug have a test that shows it?](showing-the-open-bugs.md)
@@ -266,6 +271,18 @@ These are the [known issues](../docs/known-issues.md). Most are fixed in part, a
 
 ### Fixed
 
+- [A true merge is doubted although its duplicate came first](true_merge_is_doubted_though_its_duplicate_came_first.md)
+- [A long request whose last rows join its people stands in part](long_request_whose_last_rows_join_its_people_stands_in_part.md)
+- [A restored linked id is a request in another hospital's name](restored_linked_id_is_a_request_in_another_hospitals_name.md)
+- [A repeat during a halt hides a lost request](repeat_during_a_halt_hides_a_lost_request.md)
+- [An earlier release's restoration falls to a fast clock](earlier_releases_restoration_falls_to_a_fast_clock.md)
+- [A restored erasure looks like a request that nobody made](restored_erasure_is_a_request_that_nobody_made.md)
+- [An erased patient was served before a restored trail was read](erased_patient_is_served_before_a_restored_trail_is_read.md)
+- [A restore of every node loses records without an alarm](restore_of_every_node_loses_records_without_an_alarm.md)
+- [A storm cost eleven points, in silence](storm_loses_accuracy_silently.md)
+- [A lost disk made a site forget an audit](killed_audits_frozen_worker_is_forgotten_with_a_lost_disk.md)
+- [A plan and an invitation at once pass the budget](plan_and_invitation_at_once_pass_the_budget.md)
+- [The console does not count another hospital's overdue draft](console_does_not_count_another_hospitals_overdue_draft.md)
 - [One large message on a narrow link outlasted a lease](large_message_outlasts_a_lease.md)
 - [A holder whose offer waited for narrow links stayed in service](queued_holder_stays_in_service.md)
 - [Two loads joined two strangers who had had one number](split_export_joins_strangers.md)

@@ -10,4 +10,4 @@
 
 **What was weighed.** Not counting that word [erased a stranger](stranger_whose_chart_is_completed_after_a_merge_is_erased.md), and so did trusting the assumed time. A draft is the lesser harm.
 
-**The test.** [Its script](../tests/known_bugs/fixed/earlier_duplicate_of_a_merge_with_an_assumed_time_is_doubted_once_it_changes.py) is an expected failure.
+**The test.** [Its script](../tests/known_bugs/fixed/earlier_duplicate_of_a_merge_with_an_assumed_time_is_doubted_once_it_changes.py) was an expected failure until the fix.

@@ -10,4 +10,4 @@
 
 **What was weighed.** Waiting on would let a full disk, or keepers that are down, stop every restored site's predictions, though nearly all of them have lost no erasure.
 
-**The test.** [Its script](../tests/known_bugs/fixed/erased_patient_is_served_while_a_restored_trail_cannot_be_compared.py) is an expected failure.
+**The test.** [Its script](../tests/known_bugs/fixed/erased_patient_is_served_while_a_restored_trail_cannot_be_compared.py) was an expected failure until the fix.

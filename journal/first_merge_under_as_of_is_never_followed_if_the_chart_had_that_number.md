@@ -10,4 +10,4 @@
 
 **What was tried.** We marked each number that came with an assumed time, until it was lost, and let only such a number become a merge. That passed the script, but [erased a stranger](old_export_under_as_of_makes_an_undone_merge_and_erases_a_stranger.md), and is undone. An undated export that is loaded late looks just like a first merge, and a draft is the lesser harm.
 
-**The test.** [Its script](../tests/known_bugs/fixed/first_merge_under_as_of_is_never_followed_if_the_chart_had_that_number.py) is an expected failure.
+**The test.** [Its script](../tests/known_bugs/fixed/first_merge_under_as_of_is_never_followed_if_the_chart_had_that_number.py) was an expected failure until the fix.

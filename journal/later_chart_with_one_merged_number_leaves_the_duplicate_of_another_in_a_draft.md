@@ -10,4 +10,4 @@
 
 **What was weighed.** Moving it last erased that later stranger.
 
-**The test.** [Its script](../tests/known_bugs/fixed/later_chart_with_one_merged_number_leaves_the_duplicate_of_another_in_a_draft.py) is an expected failure.
+**The test.** [Its script](../tests/known_bugs/fixed/later_chart_with_one_merged_number_leaves_the_duplicate_of_another_in_a_draft.py) was an expected failure until the fix.

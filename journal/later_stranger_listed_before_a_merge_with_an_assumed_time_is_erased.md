@@ -10,4 +10,4 @@
 
 **What was weighed.** Letting a later time outweigh that order would doubt each contradicting duplicate that its merge has touched a moment later. It has not been tried.
 
-**The test.** [Its script](../tests/known_bugs/fixed/later_stranger_listed_before_a_merge_with_an_assumed_time_is_erased.py) is an expected failure.
+**The test.** [Its script](../tests/known_bugs/fixed/later_stranger_listed_before_a_merge_with_an_assumed_time_is_erased.py) was an expected failure until the fix.

@@ -10,4 +10,4 @@
 
 **What was weighed.** Searching around every path as it was named could refuse honest paths with `..`, and would miss chains of links. It has not been tried.
 
-**The test.** [Its script](../tests/known_bugs/fixed/linked_folder_hides_its_manifest_from_a_replacement.py) is an expected failure.
+**The test.** [Its script](../tests/known_bugs/fixed/linked_folder_hides_its_manifest_from_a_replacement.py) was an expected failure until the fix.

@@ -10,4 +10,4 @@
 
 **What was weighed.** Undoing that fix would erase a stranger, which is worse than a link that is refused in the open. The trail and the call that recalls it would have to name the cancelled list. That changes a message, and has not been built.
 
-**The test.** [Its script](../tests/known_bugs/fixed/lost_cancellation_bars_a_true_link_of_another_list.py) is an expected failure.
+**The test.** [Its script](../tests/known_bugs/fixed/lost_cancellation_bars_a_true_link_of_another_list.py) was an expected failure until the fix.

@@ -10,4 +10,4 @@
 
 **What was weighed.** Undoing that check would bring replaced labels back in silence, while this refusal names `--as-of`. The store would have to keep why each onset was left, and we have not built that.
 
-**The test.** [Its script](../tests/known_bugs/fixed/new_onset_is_refused_when_the_start_moves_a_second_time.py) is an expected failure.
+**The test.** [Its script](../tests/known_bugs/fixed/new_onset_is_refused_when_the_start_moves_a_second_time.py) was an expected failure until the fix.

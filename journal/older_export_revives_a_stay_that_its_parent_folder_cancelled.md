@@ -10,4 +10,4 @@
 
 **What was weighed.** Our attempt at that bug missed this case, and is undone.
 
-**The test.** [Its script](../tests/known_bugs/fixed/older_export_revives_a_stay_that_its_parent_folder_cancelled.py) is an expected failure.
+**The test.** [Its script](../tests/known_bugs/fixed/older_export_revives_a_stay_that_its_parent_folder_cancelled.py) was an expected failure until the fix.

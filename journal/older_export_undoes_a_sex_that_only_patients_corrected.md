@@ -10,4 +10,4 @@
 
 **What else was weighed.** We built dating the stay by that correction, and [it brought retracted stays back](fresh_patients_let_an_old_export_undo_a_retraction.md) with no flag at all. Both of those bugs are worse. A fix needs a time of its own for these columns, in the route and in the store.
 
-**The test.** [Its script](../tests/known_bugs/fixed/older_export_undoes_a_sex_that_only_patients_corrected.py) is an expected failure.
+**The test.** [Its script](../tests/known_bugs/fixed/older_export_undoes_a_sex_that_only_patients_corrected.py) was an expected failure until the fix.

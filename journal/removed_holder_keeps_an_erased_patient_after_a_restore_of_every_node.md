@@ -10,4 +10,4 @@
 
 **What was weighed.** It could purge such patients without the ledger's order. No other purge works that way, and we have not built it.
 
-**The test.** [Its script](../tests/known_bugs/fixed/removed_holder_keeps_an_erased_patient_after_a_restore_of_every_node.py) is an expected failure.
+**The test.** [Its script](../tests/known_bugs/fixed/removed_holder_keeps_an_erased_patient_after_a_restore_of_every_node.py) was an expected failure until the fix.

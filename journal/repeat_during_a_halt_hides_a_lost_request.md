@@ -11,4 +11,4 @@
 **What was weighed.** The rule that we tried for the export could be applied there too. It would write a false line for good after a lost reply at a site with a fast clock, and would miss all but the first refused request of a case. It has not been built.
 A sure rule needs each request to know whether it came before the trail was compared with the ledger.
 
-**The test.** [Its script](../tests/known_bugs/fixed/repeat_during_a_halt_hides_a_lost_request.py) is an expected failure.
+**The test.** [Its script](../tests/known_bugs/fixed/repeat_during_a_halt_hides_a_lost_request.py) was an expected failure until the fix.

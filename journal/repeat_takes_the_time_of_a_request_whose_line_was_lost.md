@@ -10,4 +10,4 @@
 
 **What was tried.** We counted a line as a repeat within an `unwitnessed` too, if that request had got no 202. That passed the script, but [took the asker from honest requests](recovery_takes_the_asker_from_a_retried_request_at_a_fast_clock.md), which is likelier, so it is undone.
 
-**The test.** [Its script](../tests/known_bugs/fixed/repeat_takes_the_time_of_a_request_whose_line_was_lost.py) is an expected failure.
+**The test.** [Its script](../tests/known_bugs/fixed/repeat_takes_the_time_of_a_request_whose_line_was_lost.py) was an expected failure until the fix.

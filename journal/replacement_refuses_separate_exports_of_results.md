@@ -10,4 +10,4 @@
 
 **What was weighed.** Judging the replacement by its newest export [removes confirmed results](narrow_increment_makes_an_old_full_export_the_newest.md). A site would have to keep a time for each selection, which we have not built. The refusal now says to export the results again under each filter, which ends it.
 
-**The test.** [Its script](../tests/known_bugs/fixed/replacement_refuses_separate_exports_of_results.py) is an expected failure.
+**The test.** [Its script](../tests/known_bugs/fixed/replacement_refuses_separate_exports_of_results.py) was an expected failure until the fix.

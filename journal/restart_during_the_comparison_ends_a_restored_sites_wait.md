@@ -10,4 +10,4 @@
 
 **What was weighed.** That note could wait for the comparison. It did in our first form of [the wait](erased_patient_is_served_before_a_restored_trail_is_read.md), under which an erasure named a sound hospital as unsure after an upgrade. A second note on disk has not been built.
 
-**The test.** [Its script](../tests/known_bugs/fixed/restart_during_the_comparison_ends_a_restored_sites_wait.py) is an expected failure.
+**The test.** [Its script](../tests/known_bugs/fixed/restart_during_the_comparison_ends_a_restored_sites_wait.py) was an expected failure until the fix.

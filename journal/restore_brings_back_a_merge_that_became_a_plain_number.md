@@ -10,4 +10,4 @@
 
 **What was weighed.** Doubting every merge that a lost call has named needs no new format, but a nightly export names them all. The trail and the call that recalls it would have to say which ids are merges. We have built neither.
 
-**The test.** [Its script](../tests/known_bugs/fixed/restore_brings_back_a_merge_that_became_a_plain_number.py) is an expected failure.
+**The test.** [Its script](../tests/known_bugs/fixed/restore_brings_back_a_merge_that_became_a_plain_number.py) was an expected failure until the fix.

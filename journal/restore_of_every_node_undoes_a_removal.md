@@ -15,4 +15,4 @@ But a removed hospital's trail is never compared with the ledger. So [its erasur
 
 **What else is left.** The other decisions since the backup are lost in the same way. By reading, a restored hospital's trail also goes unheard if its removal survives at another node, and its requests do not. We have not run that.
 
-**The test.** [Its script](../tests/known_bugs/fixed/restore_of_every_node_undoes_a_removal.py) is an expected failure. It replaces the test of the undone fix.
+**The test.** [Its script](../tests/known_bugs/fixed/restore_of_every_node_undoes_a_removal.py) was an expected failure until the fix. It replaces the test of the undone fix.

@@ -10,4 +10,4 @@
 
 **What was weighed.** The voucher would have to say that, and whether the request had further ids. That changes a message, and has not been built.
 
-**The test.** [Its script](../tests/known_bugs/fixed/restored_linked_id_is_a_request_in_another_hospitals_name.py) is an expected failure.
+**The test.** [Its script](../tests/known_bugs/fixed/restored_linked_id_is_a_request_in_another_hospitals_name.py) was an expected failure until the fix.

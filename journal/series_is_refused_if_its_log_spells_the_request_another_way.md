@@ -10,4 +10,4 @@
 
 **What was weighed.** Going by their time alone [let a partial export pass](log_without_its_files_passes_with_another_groups_export.md). Comparing their Groups and decoded parameters has not been tried.
 
-**The test.** [Its script](../tests/known_bugs/fixed/series_is_refused_if_its_log_spells_the_request_another_way.py) is an expected failure.
+**The test.** [Its script](../tests/known_bugs/fixed/series_is_refused_if_its_log_spells_the_request_another_way.py) was an expected failure until the fix.

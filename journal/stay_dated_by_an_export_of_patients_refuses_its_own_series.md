@@ -10,4 +10,4 @@
 
 **What was tried.** The command also sent the time of its last export, by which the site judged the labels of an unchanged stay. That passed the script, but [let an old job remove a newer onset](old_job_with_fresh_patients_removes_a_newer_onset.md) in silence, and is undone.
 
-**The test.** [Its script](../tests/known_bugs/fixed/stay_dated_by_an_export_of_patients_refuses_its_own_series.py) is an expected failure.
+**The test.** [Its script](../tests/known_bugs/fixed/stay_dated_by_an_export_of_patients_refuses_its_own_series.py) was an expected failure until the fix.

@@ -8,4 +8,4 @@
 
 **What became of it.** In 7561bbea we undid that change for worse faults, so there is no such copy any more. That does not save the decisions: [a restore of every node undoes them](restore_of_every_node_undoes_a_removal.md), which is an open bug.
 
-**The test.** It has none of its own. [The open bug's script](../tests/known_bugs/fixed/restore_of_every_node_undoes_a_removal.py) is an expected failure.
+**The test.** It has none of its own. [The open bug's script](../tests/known_bugs/fixed/restore_of_every_node_undoes_a_removal.py) was an expected failure until the fix.

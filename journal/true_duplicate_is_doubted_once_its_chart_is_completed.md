@@ -10,4 +10,4 @@
 
 **What was tried.** We counted the last word only for a number that had once been lost. That passed the script, but [erased a stranger](stranger_whose_chart_is_completed_after_a_merge_is_erased.md) whose charts are the same, and is undone. A draft is the lesser harm.
 
-**The test.** [Its script](../tests/known_bugs/fixed/true_duplicate_is_doubted_once_its_chart_is_completed.py) is an expected failure.
+**The test.** [Its script](../tests/known_bugs/fixed/true_duplicate_is_doubted_once_its_chart_is_completed.py) was an expected failure until the fix.

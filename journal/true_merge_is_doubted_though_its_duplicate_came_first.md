@@ -10,4 +10,4 @@
 
 **What was weighed.** Counting from the last word would let any later version of the survivor excuse a stranger. Undoing the rule would erase strangers again, which is worse than a draft. The ledger would have to keep when a number became a merge. We have built none of these.
 
-**The test.** [Its script](../tests/known_bugs/fixed/true_merge_is_doubted_though_its_duplicate_came_first.py) is an expected failure.
+**The test.** [Its script](../tests/known_bugs/fixed/true_merge_is_doubted_though_its_duplicate_came_first.py) was an expected failure until the fix.
