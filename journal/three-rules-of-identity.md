@@ -44,7 +44,7 @@ The price is that a third chart gets its own draft after the approval.
 
 **The site still approves its own links between two spellings of one id.** We had expected that a request must name them. But the site has seen both texts, so nothing is guessed, and no request had to change.
 
-**The earlier rules stay in `legacy/persons/`,** since setting aside and completion are derived during replay. The entry that names the third vocabulary judges every draft anew, and keeps each waiting one a draft even if it would now be idle.
+**The earlier rules stay in `state/legacy/`,** since setting aside and completion are derived during replay. The entry that names the third vocabulary judges every draft anew, and keeps each waiting one a draft even if it would now be idle.
 `tests/test_earlier_persons.py` opens a federation of 58204880 that had crossed two numbers and a merge by a number.
 
 ## What went wrong

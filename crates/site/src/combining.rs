@@ -10,8 +10,8 @@ use tamsin_protocol::sealing::Members;
 use tamsin_protocol::{Budget, Digest, Parts, SiteId, Version};
 
 use crate::error::Error;
-use crate::extent::{Extent, Makeup, Seating};
-use crate::shortfall::Shortfall;
+use crate::extent::{Extent, Makeup};
+use crate::shortfall::{Seating, Shortfall};
 
 /// A hospital, this one or another, of which some members are not served. The rest are.
 #[derive(Clone, Debug, PartialEq, Eq)]

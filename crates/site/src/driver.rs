@@ -28,8 +28,8 @@ use crate::log_writer::{self, LogTask};
 use crate::recovery_log::{self, RecoveryLog};
 use crate::served_log::{self, Lineage};
 use crate::serving::{Installed, Installer, Serving};
-use crate::status::View;
 use crate::systems::Systems;
+use crate::view::View;
 use crate::withheld::Withheld;
 
 /// The rules hear of the passing of time at least this often.

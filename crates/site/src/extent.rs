@@ -6,18 +6,7 @@
 use tamsin_protocol::Presence;
 
 use crate::error::Error;
-use crate::shortfall::Shortfall;
-
-/// What became of one hospital's members at this site.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Seating {
-    /// Whether all that it sent is refused.
-    pub(crate) is_refused: bool,
-    pub(crate) served: u32,
-    pub(crate) left_out: u32,
-    /// Those of them that are left out only because they have yet to arrive.
-    pub(crate) missing: u32,
-}
+use crate::shortfall::{Seating, Shortfall};
 
 /// What a site's model is made of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -8,7 +8,17 @@ use tamsin_protocol::sealing::Members;
 use tamsin_protocol::{Presence, SiteId};
 
 use crate::error::Error;
-use crate::extent::Seating;
+
+/// What became of one hospital's members at this site.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Seating {
+    /// Whether all that it sent is refused.
+    pub(crate) is_refused: bool,
+    pub(crate) served: u32,
+    pub(crate) left_out: u32,
+    /// Those of them that are left out only because they have yet to arrive.
+    pub(crate) missing: u32,
+}
 
 /// What the members that a site lacks are worth, and whose they are.
 #[derive(Clone, Copy, Debug)]

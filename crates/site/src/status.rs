@@ -6,13 +6,13 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tamsin_learn::worth::Worth;
-use tamsin_protocol::site::{Site as Rules, Trouble};
+use tamsin_protocol::site::Trouble;
 use tamsin_protocol::{Digest, HospitalName, Quota, SiteId};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
 use crate::input::Input;
-use crate::serving::Serving;
+use crate::view::View;
 use crate::{Error, LeftOut, Site};
 
 /// A site's state at one moment.
@@ -47,45 +47,6 @@ pub struct Status {
     pub worth: Option<Worth>,
     /// Its records, checkpoints and training.
     pub engine: tamsin_unlearn::Status,
-}
-
-/// What a status needs of the rules.
-pub(crate) struct View {
-    is_connected: bool,
-    /// Nothing is left to purge or publish after the installed version.
-    is_final: bool,
-    has_all_members: bool,
-    records_missing: bool,
-    hubs_voting: u32,
-    lease_ms: u64,
-    trouble: Option<Trouble>,
-    quotas_used_up: Vec<Quota>,
-    names: BTreeMap<SiteId, HospitalName>,
-}
-
-impl View {
-    fn of(rules: &Rules, serving: &Serving) -> Self {
-        Self {
-            is_connected: rules.is_connected(),
-            is_final: serving.installed().is_some_and(|it| it.is_final(rules)),
-            has_all_members: rules.has_all_members(),
-            records_missing: rules.records_missing() || rules.has_unknown_loss(),
-            hubs_voting: rules.hubs_voting(),
-            lease_ms: rules.lease_ms(),
-            trouble: rules.trouble(),
-            quotas_used_up: rules.quotas_used_up().to_vec(),
-            names: rules.governance().names().collect(),
-        }
-    }
-
-    /// For the time in which the driver waits for the disk. The rules stand still meanwhile, but work
-    /// may be queued for them, so the site is not at rest.
-    pub(crate) fn while_saving(rules: &Rules, serving: &Serving) -> Self {
-        Self {
-            is_final: false,
-            ..Self::of(rules, serving)
-        }
-    }
 }
 
 impl Site {

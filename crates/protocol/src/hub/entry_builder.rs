@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use super::long_linking::LongWork;
 use super::quota::{OVERHEAD_BYTES, Purpose, Quotas};
 use crate::state::Graph;
 use crate::{
@@ -53,6 +52,16 @@ pub(super) enum DeferredReply {
     Linked(CallId, LinkReply),
     Answer(CallId, Query),
     Decision(Result<Box<Admission>, Denial>),
+}
+
+/// What an entry does for long requests.
+#[derive(Default)]
+pub(super) struct LongWork {
+    /// The rows that it writes, and how many pairs those have.
+    pub(super) rows: BTreeSet<Position>,
+    pub(super) pairs: usize,
+    /// Whether it accepts a request. The state has no row of that yet, so it takes no further call.
+    pub(super) accepts: bool,
 }
 
 /// An entry in the making. It is judged against the state before it, plus what it holds itself.

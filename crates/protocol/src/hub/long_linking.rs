@@ -21,16 +21,6 @@ pub const STEP_PAIRS: usize = 10_000;
 /// What a hub spends on each pair that a row changes.
 const PAIR_BYTES: usize = size_of::<PatientLink>() + OVERHEAD_BYTES;
 
-/// What an entry does for long requests.
-#[derive(Default)]
-pub(super) struct LongWork {
-    /// The rows that it writes, and how many pairs those have.
-    rows: BTreeSet<Position>,
-    pairs: usize,
-    /// Whether it accepts a request. The state has no row of that yet, so it takes no further call.
-    pub(super) accepts: bool,
-}
-
 impl EntryBuilder<'_> {
     /// Accepts all of `lists` or none.
     pub(super) fn accept_long(

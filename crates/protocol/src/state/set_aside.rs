@@ -8,50 +8,12 @@
 //! the next version raises the low watermark, and a fence follows. An erasure that is not fenced yet
 //! waits for that fence as well as for its own.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::rc::Rc;
-
-use serde::{Deserialize, Serialize};
-use tamsin_tables::{Map, tables};
 
 use super::stated::Person;
 use super::{State, ends};
 use crate::{LogIndex, Pseudonym, SiteId, Vocabulary};
-
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct SetAside {
-    /// See [`Event::BeginSettingAside`](crate::Event::BeginSettingAside).
-    pub(super) has_begun: bool,
-    pub(super) identifiers: Map<Pseudonym, ()>,
-    /// How many those are.
-    pub(super) count: u64,
-    /// The same identifiers by holder, each with the log index at which that holder was told.
-    pub(super) held: Map<(SiteId, Pseudonym), LogIndex>,
-    /// The holders of which a leased version may still have something that is set aside.
-    unfenced: BTreeMap<SiteId, Unfenced>,
-    /// Whether any link has ever had exactly one erased end. Until then no change can matter.
-    pub(super) has_waited: bool,
-    /// Whether a [cut](Person::is_cut) person has ever waited. A change far from its draft may make it whole.
-    has_cut_person: bool,
-    /// The identifiers near which the drafts must be looked at again before the entry ends.
-    pub(super) changed: BTreeSet<Pseudonym>,
-    /// What the last entry changed at each holder: true for set aside, and false for taken back.
-    pub(super) changes: BTreeMap<SiteId, BTreeMap<Pseudonym, bool>>,
-    /// The identifiers that the entry being applied has set aside, in groups, each with the erased
-    /// identifiers that it is linked to. They are noted only if they may get reprieves.
-    pub(super) causes: Vec<(BTreeSet<Pseudonym>, BTreeSet<Pseudonym>)>,
-}
-
-tables!(SetAside: identifiers, held);
-
-/// One holder's way to the fence.
-#[derive(Clone, Default, Serialize, Deserialize)]
-struct Unfenced {
-    /// Each log index at which it was told to set some aside, with the erasures that wait for that.
-    orders: BTreeMap<LogIndex, BTreeSet<Pseudonym>>,
-    /// The versions that await a fence, oldest first, each with how far its slot was clean then.
-    versions: VecDeque<(LogIndex, LogIndex)>,
-}
 
 /// A person who is not erased, and its pairs with erased identifiers.
 struct Verdict {
@@ -60,23 +22,6 @@ struct Verdict {
     beside: Vec<[Pseudonym; 2]>,
     /// Those of them that are drafts.
     drafts: Vec<[Pseudonym; 2]>,
-}
-
-impl SetAside {
-    pub(super) fn begin_entry(&mut self) {
-        self.changes.clear();
-    }
-
-    pub(super) fn contains(&self, pseudonym: Pseudonym) -> bool {
-        self.count > 0 && self.identifiers.get(pseudonym).is_some()
-    }
-
-    /// The version at `log_index` has made the slot of `site` clean through `through`.
-    pub(super) fn clear(&mut self, log_index: LogIndex, site: SiteId, through: LogIndex) {
-        if let Some(unfenced) = self.unfenced.get_mut(&site) {
-            unfenced.versions.push_back((log_index, through));
-        }
-    }
 }
 
 impl State {

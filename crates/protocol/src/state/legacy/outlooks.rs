@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use super::{Effort, State};
-use crate::state::outlooks::Outlook;
+use crate::state::neighbours::Outlook;
 use crate::{Claim, Pseudonym};
 
 /// Finds the holds of many erasures, and looks at each person only once.

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use super::set_aside::NEIGHBOURS_MAX;
 use super::{Graph, State, ends};
-use crate::state::outlooks::Stated;
+use crate::state::neighbours::Stated;
 use crate::{Pseudonym, Relation};
 
 pub(super) struct LikelyMatches {
