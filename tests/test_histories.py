@@ -17,6 +17,13 @@ def copy(source: Path, target: Path) -> None:
     shutil.copytree(source, target)
 
 
+def copy_without_log(mirror: Path, target: Path) -> None:
+    """As an earlier release's mirror. Its recovery log would show that the ledger has lost entries, and the alarm
+    for every patient would then hide what these tests ask of the records alone."""
+    copy(mirror, target)
+    shutil.rmtree(target / "office/recovery-log")
+
+
 def post(net: Federation, route: str, rows: str) -> dict:
     table = "patient_id,encounter_id,hour,HR,SepsisLabel\n" + rows
     return net.persist("site-1", route, data=table, headers={"Content-Type": "text/csv"})
@@ -59,7 +66,7 @@ def test_a_mirror_from_an_abandoned_history_undoes_nothing_unnoticed(
     assert send(net.start(), range(9), 99) == 9 * PATIENTS
 
     net.kill("site-1")
-    copy(tmp_path / "abandoned", tmp_path / "mirror")
+    copy_without_log(tmp_path / "abandoned", tmp_path / "mirror")
     if is_data_lost:
         shutil.rmtree(net.folder / "site-1/data")
     assert is_missing(net.start("site-1")) == is_data_lost
@@ -82,7 +89,7 @@ def test_records_of_another_history_that_include_all_that_was_confirmed_are_not_
     send(net.start(), range(3), 70)
 
     net.kill("site-1")
-    copy(tmp_path / "abandoned", tmp_path / "mirror")
+    copy_without_log(tmp_path / "abandoned", tmp_path / "mirror")
     shutil.rmtree(net.folder / "site-1/data")
     assert not is_missing(net.start("site-1"))
     assert send(net, range(9), 70) == 0
@@ -224,7 +231,10 @@ def test_whichever_histories_meet_each_hour_has_its_last_value_or_the_site_says_
         of_nodes, of_mirror = dice.randrange(step + 1), dice.randrange(step + 1)
         for name, folder in folders.items():
             copy(folder, tmp_path / f"{name}-{step}")
-            copy(tmp_path / f"{name}-{of_mirror if name == 'mirror' else of_nodes}", folder)
+            if name == "mirror":
+                copy_without_log(tmp_path / f"{name}-{of_mirror}", folder)
+            else:
+                copy(tmp_path / f"{name}-{of_nodes}", folder)
         known = dict(sorted([*backups[of_nodes].items(), *backups[of_mirror].items()]))
         seen = seen_by[of_nodes] | seen_by[of_mirror]
         net.start().settle()
