@@ -491,7 +491,8 @@ def test_the_shell_backups_of_earlier_releases_restore_every_node(tmp_path, shel
         for node in net.nodes:
             back_up_as_earlier_releases_did(net, shelf, node)
             shutil.rmtree(net.folder / node)
-            tamsin("restore", net.folder / node, shelf)
+            said = tamsin("restore", net.folder / node, shelf)
+            assert ("repeat every link, chart and removal" in said) == (node in net.sites)
         for each in (net, twin):
             each.start().settle()
         for field in ("records", "records_missing", "model_version"):

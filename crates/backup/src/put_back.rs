@@ -33,6 +33,8 @@ pub struct Restored {
     pub is_site: bool,
     /// Whether its keys and settings were put back.
     pub has_keys: bool,
+    /// Whether an earlier release made every backup of data, so that no trail had a recovery log beside it.
+    pub is_from_earlier_release: bool,
     /// What became of a hub's ledger.
     pub ledger: Option<LedgerOutcome>,
 }
@@ -63,6 +65,7 @@ pub fn restore(mut plan: Plan) -> Result<Restored> {
     if plan.data.is_empty() {
         return Ok(restored);
     }
+    restored.is_from_earlier_release = plan.data.iter().all(|it| it.contents.manifest.is_none());
     writer.make_folder(&plan.folder.join(DATA))?;
     // A folder that did not exist could not be locked before.
     plan.locks.clear();

@@ -33,3 +33,15 @@ def restore_all(c: Cluster, taken: dict[str, Path]) -> None:
     c.start(*c.nodes)
     c.settle()
     time.sleep(5)
+
+
+def restore_all_with_later_trails(c: Cluster, taken: dict[str, Path], with_logs: bool) -> None:
+    """Gives each stopped node its backup, and each site its last trail too. Earlier releases kept no log there."""
+    for node, backup in taken.items():
+        office = node in c.sites and Path(shutil.move(c.dir / node / "data/office", scratch()))
+        restore(c, node, backup)
+        if office:
+            if not with_logs:
+                shutil.rmtree(office / "recovery-log", ignore_errors=True)
+            shutil.move(office, c.dir / node / "data/office/restored-1")
+    reboot(c, *c.nodes)

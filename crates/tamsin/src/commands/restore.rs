@@ -87,6 +87,12 @@ fn print_next_steps(folder: &str, restored: &Restored) {
         steps.push(format!(
             "If the status says that the ledger was rolled back: tamsin recover {folder}"
         ));
+        if restored.is_from_earlier_release {
+            let step = "If the hubs were restored too, repeat every link, chart and removal of a hospital \
+                        since their backup before anybody is erased. An earlier release made these \
+                        backups, so those may be lost without an alarm.";
+            steps.push(step.into());
+        }
     } else if matches!(restored.ledger, Some(LedgerOutcome::Replaced(_))) {
         let step =
             "Unless another hub still has the ledger, have each hospital run: tamsin recover SITE";
