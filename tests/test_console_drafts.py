@@ -98,9 +98,31 @@ def test_an_id_that_a_links_draft_erases_goes_under_its_patients_request(
     press(page, "link", "Requests")
     line = {line["id"]: line for line in rows_of(downloaded(page, "Export"))}[later]
     expected = ("DSR-7", asker) if asked_at == "site-1" else ("", "site-2")
-    assert (line["kind"], line["reference"], line["requested_by"], line["approved_by"]) == ("request", *expected, "bob")
+    assert (line["kind"], line["reference"], line["requested_by"], line["approved_by"]) == (
+        "request",
+        *expected,
+        "bob",
+    )
     search(page, "DSR-7")
     expect(page.get_by_role("row", name="The case reference")).to_have_count(2 if asked_at == "site-1" else 0)
+
+
+def test_drafts_that_several_hospitals_approve_in_turn_go_under_the_patients_own_request(
+    start: Start,
+) -> None:
+    net = start(sites=3)
+    net.persist("site-1", "/v1/erasures?wait=complete", json={"patient_ids": ["anna"], "reference": "DSR-7"})
+    asker = net.persist("site-1", "/v1/me")["name"]
+    erased, shown = "anna", []
+    for site in "site-2", "site-3", "site-1":
+        officer = tamsin.Client(net.url(site), token=net.token(site), ca=net.folder / "ca.pem")
+        linked = f"anna at {site}"
+        officer.link([[erased, linked]])
+        officer.approve_drafts(officer.drafts(review=True))
+        (found,) = net.persist(site, "/v1/erasures/find", json={"patient_ids": [linked]})["erasures"]
+        shown.append((found["reference"], found["requested_by"]))
+        erased = linked
+    assert shown == [(None, "site-1"), (None, "site-1"), ("DSR-7", asker)]
 
 
 def test_late_charts_that_their_sender_erases_go_under_their_patients_requests(start: Start) -> None:

@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use tamsin_client::shapes::{Request, Timestamp};
+use itertools::Itertools;
+use tamsin_client::shapes::{IDS_MAX, Request, Timestamp};
 use tamsin_office::Patients;
 use tamsin_protocol::{Asker, ErasureStatus, LogIndex, Pseudonym, WaitingLink};
 
@@ -36,28 +37,63 @@ pub fn cause_of(app: &App, status: &ErasureStatus) -> Option<Request> {
     (!may_be_repeat).then_some(first)
 }
 
-/// The request on whose behalf a link's draft erases, if it waits because of these `erasures`. If this
-/// site took none, only the hospital that did is known.
-pub fn behind_draft<'a>(
-    app: &App,
-    mut erasures: impl Iterator<Item = &'a ErasureStatus> + Clone,
-) -> Option<Request> {
-    let repeat = |status: &ErasureStatus| app.office.requests(status.pseudonym).into_iter().next();
-    let own = erasures
-        .clone()
-        .find_map(|status| cause_of(app, status).or_else(|| repeat(status)));
-    own.map(Request::shown).or_else(|| {
-        erasures.next().map(|status| Request {
-            reference: None,
-            requested_by: status.asker.site.to_string(),
-            approved_by: None,
-            requested_at: Timestamp(status.accepted_ms),
-            on_behalf_of: None,
-        })
-    })
+/// The erasures of all the identifiers of some erased persons.
+pub struct ErasedPersons {
+    others: HashMap<Pseudonym, Vec<Pseudonym>>,
+    statuses: HashMap<Pseudonym, ErasureStatus>,
 }
 
-/// Divides the `review` of some waiting `links` by the askers and the cases that are [behind](behind_draft) them.
+impl ErasedPersons {
+    /// Those of the persons because of whom these `links` wait.
+    pub async fn behind(app: &App, links: &[WaitingLink]) -> Result<Self, tamsin_site::Error> {
+        let erased = links.iter().map(|each| each.erased).unique().collect_vec();
+        let (persons, _) = app.site.preview(&erased).await?;
+        let others = persons.into_iter().map(|person| person.erased_others);
+        let others: HashMap<_, _> = erased.into_iter().zip(others).collect();
+        let all = others.values().flatten().copied().unique().collect_vec();
+        let mut statuses = HashMap::new();
+        for some in all.chunks(IDS_MAX) {
+            let found = app.site.lookup(some.to_vec()).await?.into_iter().flatten();
+            statuses.extend(found.map(|status| (status.pseudonym, status)));
+        }
+        Ok(Self { others, statuses })
+    }
+
+    /// The request on whose behalf a link's draft erases, if it waits because of these `erasures`. If this
+    /// site took none for the person, only the hospital that took the first is known.
+    ///
+    /// The whole person counts, since the `erasures` may themselves be of drafts that another hospital approved.
+    pub fn request<'a>(
+        &'a self,
+        app: &App,
+        erasures: impl Iterator<Item = &'a ErasureStatus> + Clone,
+    ) -> Option<Request> {
+        let others = erasures
+            .clone()
+            .filter_map(|status| self.others.get(&status.pseudonym))
+            .flatten()
+            .filter_map(|id| self.statuses.get(id))
+            .sorted_by_key(|status| status.accepted_ms);
+        let all = erasures.chain(others).collect_vec();
+        let repeat =
+            |status: &ErasureStatus| app.office.requests(status.pseudonym).into_iter().next();
+        let own = all
+            .iter()
+            .find_map(|status| cause_of(app, status).or_else(|| repeat(status)));
+        own.map(Request::shown).or_else(|| {
+            let first = all.iter().min_by_key(|status| status.accepted_ms)?;
+            Some(Request {
+                reference: None,
+                requested_by: first.asker.site.to_string(),
+                approved_by: None,
+                requested_at: Timestamp(first.accepted_ms),
+                on_behalf_of: None,
+            })
+        })
+    }
+}
+
+/// Divides the `review` of some waiting `links` by the askers and the cases that are [behind](ErasedPersons::request) them.
 pub async fn by_case(
     app: &App,
     review: &Review,
@@ -65,10 +101,11 @@ pub async fn by_case(
 ) -> Result<Vec<(Request, Patients)>, tamsin_site::Error> {
     let erased = links.iter().map(|each| each.erased).collect();
     let erasures = app.site.lookup(erased).await?;
+    let persons = ErasedPersons::behind(app, links).await?;
     let mut behind = HashMap::new();
     for (each, status) in links.iter().zip(erasures) {
         let lost = || tamsin_site::Error::unavailable("the ledger has lost an erasure meanwhile");
-        let request = behind_draft(app, status.iter()).ok_or_else(lost)?;
+        let request = persons.request(app, status.iter()).ok_or_else(lost)?;
         behind.entry(each.waiting().pseudonym).or_insert(request);
     }
     let parts = review.patients_by(|id| (&behind[&id].requested_by, &behind[&id].reference));

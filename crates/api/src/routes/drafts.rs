@@ -317,7 +317,8 @@ async fn approve_links(
     let review = Review::of_approval(app, waiting.clone()).await?;
     let erased = links.iter().map(|each| each.erased).collect();
     let erasures = app.site.lookup(erased).await?;
-    let patients_request = askers::behind_draft(app, erasures.iter().flatten());
+    let persons = askers::ErasedPersons::behind(app, &links).await?;
+    let patients_request = persons.request(app, erasures.iter().flatten());
     let patients_request = patients_request.ok_or(Error::UnknownDraft)?;
     let first_persons: Option<Vec<String>> = std::iter::zip(&links, erasures)
         .map(|(each, erasure)| first_person(app, who, each, Timestamp(erasure?.accepted_ms)))
