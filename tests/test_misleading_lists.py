@@ -80,7 +80,11 @@ def test_a_list_that_matches_nobody_is_trouble_until_one_does(
     for door in ["registry", "send", site, NAME, file, "--first"], ["erase", site, "--file", file]:
         for flags, expected in (["--dry-run"], 0), ([], 4):
             code, said = command(*door, *flags)
-            assert (code, cause in said, "Held by a hospital: 0 of the 8" in said) == (expected, True, True), said
+            assert (code, cause in said, "Held by a hospital: 0 of the 8" in said) == (
+                expected,
+                True,
+                True,
+            ), said
     assert command("erase", site, "--file", file, "--wait", "accepted")[0] == 4
     assert command("erase", site, "--file", file, "--allow-unmatched")[0] == 0
     assert command("erase", site, "one-stranger")[0] == 0
@@ -94,8 +98,19 @@ def test_a_list_that_matches_nobody_is_trouble_until_one_does(
 
     code, said = command("erase", site, *PATIENTS[100:120], "--wait", "accepted")
     assert (code, "That is 20 of the 1000 patients of St Mary's (site-2), or 2%." in said) == (0, True), said
-    assert "Held by a hospital: 8 of the 8" in run("registry", "send", site, NAME, saved(tmp_path, PATIENTS[:8]))
+    assert "Held by a hospital: 8 of the 8" in run(
+        "registry", "send", site, NAME, saved(tmp_path, PATIENTS[:8])
+    )
     eventually(lambda: not trouble(net))
+
+
+def test_approving_a_list_that_matches_nobody_says_so(net: Federation, tmp_path: Path) -> None:
+    request = {"patient_ids": [id.lstrip("0") for id in PATIENTS[:8]], "draft_only": True}
+    client(net).erase(STRANGERS[:1])
+    draft = net.call("site-1", "/v1/erasures", json=request).json()["draft"]
+    (tmp_path / "token").write_text(token_of(net, "bob"))
+    _, said = command("drafts", "approve", net.folder / "site-1", draft, "--token-file", tmp_path / "token")
+    assert "8 of 8 NOT FOUND" in said
 
 
 def test_a_missing_heading_is_named_as_the_cause(federation: Make) -> None:
@@ -114,7 +129,10 @@ def test_a_week_whose_new_ids_are_unknown_is_ordinary_and_so_is_a_checked_list(n
     site = client(net)
     site.registry(NAME).send([*STRANGERS[:5], PATIENTS[0]], first=True)
     for dry_run in True, False:
-        assert site.registry(NAME).send([*STRANGERS[:8], PATIENTS[0]], dry_run=dry_run).reach == tamsin.ListReach()
+        assert (
+            site.registry(NAME).send([*STRANGERS[:8], PATIENTS[0]], dry_run=dry_run).reach
+            == tamsin.ListReach()
+        )
     site.registry("other").send(STRANGERS[:8], first=True, allow_unmatched=True)
     assert [one.get("trouble") for one in site.registries()] == [None, None]
 
@@ -153,6 +171,14 @@ def test_the_share_counts_all_parts_of_a_list_and_all_linked_charts(net: Federat
     assert (len(waiting.value.drafts), still_held(net)) == (2, 1_000)
     client(net, token_of(net, "ann")).approve_drafts(waiting.value.drafts)
     assert (still_held(net), trouble(net)) == (400, "")
+
+
+def test_a_preview_warns_of_a_share_that_is_large_only_over_all_its_parts(
+    net: Federation, tmp_path: Path
+) -> None:
+    whole = [*PATIENTS[:300], *STRANGERS[:49_700], *PATIENTS[300:600]]
+    shown = run("erase", net.folder / "site-1", "--file", saved(tmp_path, whole), "--dry-run")
+    assert (client(net).reach(whole).is_large, "over a quarter of a hospital" in shown[-500:]) == (True, True)
 
 
 def test_the_share_counts_the_charts_that_carry_a_listed_number(net: Federation) -> None:
@@ -197,7 +223,9 @@ def test_the_console_says_that_a_list_matches_nobody(net: Federation, page: Page
     expect(region(page, "Registries")).not_to_contain_text("Trouble")
 
 
-def test_the_console_shows_each_hospitals_share_to_the_sender_and_the_approver(net: Federation, page: Page) -> None:
+def test_the_console_shows_each_hospitals_share_to_the_sender_and_the_approver(
+    net: Federation, page: Page
+) -> None:
     def expect_share() -> None:
         expect(region(page, "This list may erase much of a hospital")).to_be_visible()
         cells = region(page, "Each hospital's share").get_by_role("cell")

@@ -6,13 +6,11 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use tamsin_client::shapes::{HospitalShare, ListReach};
+use tamsin_client::shapes::{FEW_PATIENTS, HospitalShare, ListReach, is_large_share};
 use tamsin_protocol::{Preview, SiteId};
 
 use crate::Reviewed;
 
-/// A share is large if it has more patients than this, and is more than a quarter of the hospital.
-pub(crate) const FEW_PATIENTS: u64 = 500;
 /// Another hospital is named only for this many, since its name would show where a few were treated.
 const NAMED_MIN: u64 = 10;
 /// A share may grow by so many percentage points between its review and its list, as patients are loaded.
@@ -130,8 +128,7 @@ impl Reach {
     /// The large shares, in percent. A hospital whose roster may be lost could lose everybody.
     pub fn large_percents(&self) -> BTreeMap<SiteId, u64> {
         let shares = self.shares().into_iter();
-        let large =
-            shares.filter(|&(_, erased, patients)| erased > FEW_PATIENTS && 4 * erased > patients);
+        let large = shares.filter(|&(_, erased, patients)| is_large_share(erased, patients));
         let large = large.map(|(site, erased, patients)| (site, 100 * erased / patients));
         let uncounted = self.uncounted.iter().filter(|_| self.ids > FEW_PATIENTS);
         large.chain(uncounted.map(|&site| (site, 100))).collect()

@@ -9,12 +9,11 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use tamsin_client::shapes::{
-    Action, Departure, Departures, DeparturesDecided, Event, ListChange, ListState, Registry,
-    Timestamp,
+    Action, Departure, Departures, DeparturesDecided, Event, FEW_PATIENTS, ListChange, ListState,
+    Registry, Timestamp,
 };
 use tamsin_protocol::Pseudonym;
 
-use crate::reach::FEW_PATIENTS;
 use crate::replicas::Urgency;
 use crate::{List, ListStage, Office, lock};
 

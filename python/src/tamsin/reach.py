@@ -6,6 +6,9 @@ from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import Any
 
+# No share of this many patients is large.
+_FEW_PATIENTS = 500
+
 
 @dataclass(frozen=True)
 class HospitalShare:
@@ -42,12 +45,13 @@ class ListReach:
             earlier = shares[share.hospital].erased if share.hospital in shares else 0
             erased = min(earlier + share.erased, share.patients)
             shares[share.hospital] = HospitalShare(share.hospital, erased, share.patients)
+        is_large = any(each.erased > max(_FEW_PATIENTS, each.patients / 4) for each in shares.values())
         troubles = [part.get("trouble") for part in parts]
         return cls(
             held=sum(part["held"] for part in parts),
             known=sum(part["known"] for part in parts),
             shares=list(shares.values()),
             other_percent_max=sum(part["other_percent_max"] for part in parts),
-            is_large=any(part["is_large"] for part in parts),
+            is_large=is_large or any(part["is_large"] for part in parts),
             trouble=troubles[0] if troubles and all(troubles) else None,
         )

@@ -5,6 +5,14 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+/// No share of this many patients is large.
+pub const FEW_PATIENTS: u64 = 500;
+
+/// Whether the `erased` are more than a few, and more than a quarter of a hospital's `patients`.
+pub fn is_large_share(erased: u64, patients: u64) -> bool {
+    erased > FEW_PATIENTS && 4 * erased > patients
+}
+
 /// How many of a list's patients are held, and how much of each hospital they are. For a registry's
 /// list, the counts are of its new patients.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -50,6 +58,7 @@ impl ListReach {
                 None => self.shares.push(share),
             }
         }
+        self.is_large |= (self.shares.iter()).any(|sum| is_large_share(sum.erased, sum.patients));
         let is_unmatched = self.held + self.known == 0;
         self.trouble = self
             .trouble

@@ -179,16 +179,21 @@ pub async fn run(args: Args) -> Result<()> {
             );
             let site = choice.target.site().await?;
             let chosen = choice.chosen(&site, review).await?;
-            let mut doubtful = Vec::new();
+            let (mut doubtful, mut complete, mut total) = (Vec::new(), Vec::new(), 0);
             let print = |decision: DraftDecision| {
                 for receipt in decision.erasures {
                     println!("{}  {}", receipt.id, receipt.state);
+                    total += 1;
+                    complete.extend((receipt.state == State::Complete).then_some(receipt.id));
                     if !(receipt.drafts.is_empty() && receipt.addenda.is_empty()) {
                         doubtful.push(receipt.id);
                     }
                 }
             };
             decide(&chosen, |some| site.approve_drafts(some), print).await?;
+            let complete = erase::look_up(&site, &complete, State::Accepted).await;
+            let complete = complete.context("all were approved, but their outcomes are unknown")?;
+            erase::warn_of_not_found(&complete, total);
             require_nothing_left(&site, &doubtful).await?;
         }
         Command::Cancel { choice, review } => {

@@ -153,14 +153,7 @@ async fn follow(
             println!("{}", line(erasure, &names, is_for_person));
         }
     }
-    let is_not_found = |erasure: &&Erasure| erasure.outcome == Some(Outcome::NotFound);
-    if let count @ 1.. = erasures.iter().filter(is_not_found).count() {
-        eprintln!(
-            "warning: {count} of {} NOT FOUND: no hospital held the identifier, so nothing was \
-             removed. Check the spelling, and which hospital's number it is",
-            erasures.len()
-        );
-    }
+    warn_of_not_found(&erasures, erasures.len());
     if let Some(found) = &found {
         eprintln!("{}", reach::summary(found, ids.len() as u64, "ids"));
     }
@@ -174,6 +167,17 @@ async fn follow(
     match trouble.filter(|_| !args.allow_unmatched) {
         Some(trouble) => Err(Exit::NeedsAttention(trouble).into()),
         None => Ok(()),
+    }
+}
+
+/// Says how many of these `erasures` have found nobody, of a `total` that were requested.
+pub(super) fn warn_of_not_found(erasures: &[Erasure], total: usize) {
+    let is_not_found = |erasure: &&Erasure| erasure.outcome == Some(Outcome::NotFound);
+    if let count @ 1.. = erasures.iter().filter(is_not_found).count() {
+        eprintln!(
+            "warning: {count} of {total} NOT FOUND: no hospital held the identifier, so nothing was \
+             removed. Check the spelling, and which hospital's number it is"
+        );
     }
 }
 
