@@ -22,6 +22,7 @@ Only the outcome and the list of holders leave it out, and the verifier checks i
 - It looked enough to change the outcome. But the receipt of the completion named the site as a holder. After a lost ledger and a restart, the site would attest in the ordinary way, and the certificate would have had a holder, no addendum and the outcome `not_found`, which the verifier refuses. Receipts now leave the site out, so it would get an addendum.
 
 **What remains.** A site that restarts between the enrolment and its attestation counts as a holder. Its disk then has the same bytes as an old backup of a site that did write, and died before it confirmed. Saying `not_found` there would be the worse error.
+[An outside test](outside-test-of-lists.md) found that this argument holds only after a reboot, since a site's witness in memory otherwise shows that its disk has not gone back.
 
 We also rolled the ledger back after the completion, to three moments, each with and without a restart of the site. All six certificates verified and said `not_found`.
 In the two runs whose ledger kept the enrolment and lost the attestation, the site purged again and got an addendum, as any hospital does that turns up in a recovery. No receipt records the claim, so that errs towards naming a holder.
