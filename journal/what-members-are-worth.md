@@ -56,9 +56,9 @@ Thinning the ensemble cost at most 0.07 beyond the curve when we kept the first 
 
 ## What nobody has measured
 
-Such members count as ten points, in proportion to their records, which is the old rule of a tenth. If some hospitals have scores, the worth is the mean of theirs and of ten, by records. So among four like hospitals with weak members, one can lose its disk and stop nobody.
+Such members count as ten points, in proportion to their records, which is the old rule of a tenth. If some hospitals have scores, the worth is the mean of theirs and of ten, by records. So among four like hospitals with weak members, one could lose its disk and stop nobody. [That answered five points worse after a restart](outside-test-of-worth.md), so a hospital without a score now counts in full.
 Without a base there is nothing to score against, and the tenth stands.
 
 A hospital whose members have not arrived for ten seconds was excused before. It still is, but only for unmeasured members and for no more than half of all. We nearly deleted this, since a dead hospital leaves the version anyway. But a link that passes small messages and no members would then stop every other hospital on a suspicion.
 
-**What is left.** The last score outlives its erased patient in memory until the next is worked out, and decides only refusals. It is not saved, so a site that restarts in a storm refuses until its members are back, unless the other hospitals' scores cover over two thirds of the records and few members are out.
+**What is left.** The last score outlives its erased patient in memory until the next is worked out, and decides only refusals. It is not saved, so a site that restarts in a storm refuses until its members are back, unless they are shared and it has at most a tenth of the records.

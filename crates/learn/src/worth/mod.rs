@@ -82,13 +82,17 @@ impl Worth {
         let weighted = || std::iter::zip(weights.iter().copied(), hospitals);
         // Other hospitals' members that stay at home are not served here, but their scores still tell.
         let served = || weighted().filter(|(_, it)| blending.shared || it.is_own);
-        let mean_of = |value: fn(&Hospital) -> f64| mean(served().map(|(w, it)| (w, value(it))));
-        let share_lacking = mean_of(|it| it.lacking);
+        let share_lacking = mean(served().map(|(w, it)| (w, it.lacking)));
         // A hospital whose members do not get through is almost unreachable, and must not stop the others
         // on a mere suspicion. That holds for one hospital, and for no more than half of the members.
         let total: f64 = served().map(|(weight, _)| weight).sum();
-        let stalled = served().map(|(weight, it)| weight * it.stalled / total);
-        let awaited = share_lacking - stalled.filter(|&it| it <= 0.5).fold(0.0, f64::max);
+        let awaited_of = |counts: fn(&Hospital) -> bool| {
+            let counted = || served().map(|(w, it)| (w, it, f64::from(counts(it))));
+            let stalled = counted().map(|(w, it, counts)| w * counts * it.stalled / total);
+            let lacking = mean(counted().map(|(w, it, counts)| (w, counts * it.lacking)));
+            lacking - stalled.filter(|&it| it <= 0.5).fold(0.0, f64::max)
+        };
+        let awaited = awaited_of(|_| true);
         let scores = hospitals.iter().filter_map(|it| it.score);
         let gains = Gains::pooled(scores, Purpose::Refusal).filter(|_| has_base);
         let Some(gains) = gains else {
@@ -121,13 +125,16 @@ impl Worth {
         };
         let upper_end = |share| gains.upper_end(share, blending.shared);
         let unmeasured = mean(weighted().map(|(w, it)| (w, f64::from(it.score.is_none()))));
-        let in_all = |measured: f64, share: f64| {
-            (1.0 - unmeasured) * measured + unmeasured * UNMEASURED_POINTS * share
-        };
+        let in_all =
+            |measured: f64, share: f64| (1.0 - unmeasured) * measured + UNMEASURED_POINTS * share;
+        // The others' scores do not vouch for a hospital that has none, as after a restart. Its members
+        // may be the only ones that have found something.
+        let unvouched = (unmeasured * awaited).max(awaited_of(|it| it.score.is_none()));
+        let unmeasured_here = mean(served().map(|(w, it)| (w, f64::from(it.score.is_none()))));
         let mut worth = Self {
             measured: Some(gains.estimate(whole)),
-            at_most: in_all(upper_end(whole), 1.0),
-            lacking: in_all(loss(&upper_end), awaited),
+            at_most: in_all(upper_end(whole), unmeasured.max(unmeasured_here)),
+            lacking: in_all(loss(&upper_end), unvouched),
             share_lacking,
         };
         // Members that stay at home may have found what only this hospital's patients show. The mean

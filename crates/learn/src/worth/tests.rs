@@ -89,7 +89,23 @@ fn weak_members_at_a_small_hospital_say_nothing_of_a_large_ones() {
         (two[1].records, two[1].score) = (records, None);
         answers(&two)
     };
-    assert_eq!([30_000, 3_000_000].map(answers_with), [true, false]);
+    let answers = [20_000, 30_000, 3_000_000].map(answers_with);
+    assert_eq!(answers, [true, false, false]);
+}
+
+#[test]
+fn a_hospital_that_has_lost_its_score_in_a_restart_may_be_the_one_whose_members_found_something() {
+    let answers_without = |count, out: usize, blending| {
+        let mut all = hospitals(count, Some(WEAK));
+        (all[out].lacking, all[out].score) = (1.0, None);
+        Worth::of(&all, blending, true).allows_answers()
+    };
+    for out in [0, 1] {
+        let answers_among = |count| answers_without(count, out, Blending::SHARED.chosen(0.5));
+        assert_eq!([4, 9, 40].map(answers_among), [false, false, true]);
+    }
+    let answers_at_home = |out| answers_without(40, out, Blending::HOME);
+    assert_eq!([0, 1].map(answers_at_home), [false, true]);
 }
 
 #[test]
