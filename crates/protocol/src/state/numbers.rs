@@ -304,7 +304,8 @@ impl Identities<'_> {
                 let said = carriers.iter().copied().filter(|it| it.chart == chart);
                 self.may_speak_for(chart, &said.collect_vec())
             };
-            is_requested && carriers.iter().any(|it| speaks(it.chart))
+            is_requested
+                && (carriers.iter()).any(|it| speaks(it.chart) && !self.names_a_foreign_chart(it))
                 || iproduct!(&ours, carriers)
                     .any(|(one, other)| one.evidence.traits.agree_on_birth(other.evidence.traits))
         };
@@ -315,6 +316,18 @@ impl Identities<'_> {
             && parties.iter().all(is_confirmed)
             && (is_sole || self.names_person(number, &all));
         agree.then_some((ours, parties))
+    }
+
+    /// Whether the number is an id of the carrier's own system that only other hospitals have for a patient.
+    /// A request for it names that patient's chart, and one mistyped id must not take the carrier along.
+    fn names_a_foreign_chart(&self, carrier: &Carrier) -> bool {
+        let is_one_system = |word: PatientLink| word.systems[0] == word.systems[1];
+        let charts = self.graph.said_of(carrier.number, carrier.number);
+        let hospitals = charts.iter().map(|it| it.evidence.hospital);
+        let hospitals = BTreeSet::from_iter(hospitals.chain(self.holders(carrier.number)));
+        !hospitals.is_empty()
+            && !hospitals.contains(&carrier.evidence.hospital)
+            && self.graph.get(carrier.ends()).is_some_and(is_one_system)
     }
 
     fn names_person(&self, number: Pseudonym, carriers: &[Carrier]) -> bool {

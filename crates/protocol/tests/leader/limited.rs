@@ -179,8 +179,7 @@ fn a_feed_merges_two_shared_ids_unless_the_second_is_another_hospitals_too() {
         ([&[1, 2], &[1]], true),
         ([&[1], &[1, 2]], false),
         ([&[1], &[2]], false),
-        // The first is then a number on the second, and it is that number which is requested.
-        ([&[2], &[1]], true),
+        ([&[2], &[1]], false),
     ];
     for (holders, is_followed) in cases {
         let mut script = hospitals();

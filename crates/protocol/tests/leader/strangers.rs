@@ -5,6 +5,7 @@ use tamsin_protocol::*;
 use crate::charts::{UNSTATED, assertion, id, with_charts};
 use crate::links::{add, withdraw};
 use crate::script::Script;
+use crate::unsourced_links::limited;
 
 #[test]
 fn a_match_that_no_date_of_birth_confirms_is_a_draft_unless_its_number_was_asked_for() {
@@ -187,5 +188,32 @@ fn a_preview_judges_the_charts_without_the_links_that_the_erasure_holds_back() {
     for other in [1, 2, 11, 20].map(id) {
         let was_shown = shown.iter().any(|(linked, _)| linked.pseudonym == other);
         assert_eq!(script.status(other).is_some(), was_shown, "{other:?}");
+    }
+}
+
+/// Ids are shared, so charts 10 and 20 are of one system. The first hospital has mistyped an id.
+#[test]
+fn a_request_for_another_hospitals_patient_takes_no_stranger_who_names_that_id() {
+    let shared = |mut chart: Assertion| {
+        for each in chart.others.iter_mut().chain([&mut chart.chart]) {
+            (each.identifier.system, each.is_local) = (Tag::default(), false);
+        }
+        chart
+    };
+    let relations = [None, Some(Relation::Merged), Some(Relation::Number)];
+    for (relation, has_chart) in itertools::iproduct!(relations, [false, true]) {
+        let mut script = Script::founded(3);
+        script.enrol(1, id(10));
+        script.enrol(2, id(20));
+        if has_chart {
+            script.send_chart(shared(assertion(20, 90, &[], Relation::Number)), true);
+        }
+        let named = Vec::from_iter(relation.map(|_| 20));
+        let hers = assertion(10, 50, &named, relation.unwrap_or(Relation::Number));
+        script.send_chart(shared(hers), true);
+        if relation.is_none() {
+            script.call(1, limited(add(&[&[id(10), id(20)]])));
+        }
+        script.check_erasing(20, &[20], &[10]);
     }
 }
