@@ -169,6 +169,7 @@ After 58204880 we stopped patching four designs whose fixes kept breeding bugs. 
 - [The chaos test gets an operator](chaos-with-an-operator.md): recoveries, removals and damaged keys, judged from outside.
 - [Does Tamsin keep its promises, seen from outside?](checking-the-promises.md) Every run of the check, and what it cannot see.
 - [Are the changed fault tests as strict as before?](checking-the-changed-fault-tests.md) Most are, and each of the others has a proposed tightening.
+- [Did the redesigns loosen the checks?](second-reading-of-the-redesigns.md) A few, and one changed test hid the erasure of a stranger.
 - [Judging links](judging-links.md): who must be gone, who must stay, and a fair measure of what links cost.
 - [How can a simulation tell that the right people were erased?](a-reference-model-of-who-is-erased.md) By the true order of events; it found four bugs.
 - [How can a client tell whom a serving member has seen?](members-that-tell.md) Chaos with a Python learner that remembers markers.

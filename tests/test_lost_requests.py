@@ -124,6 +124,18 @@ HISTORIES: dict[str, list[tuple[str, str, object] | None]] = {
         ("feed", "links", TRIPLE),
         ("feed", "links/withdraw", OTHERS_PAIRS),
     ],
+    "another hospital's feed's withdrawal before an officer's link": [
+        ("stranger's feed", "links", PAIR),
+        ("stranger's feed", "links/withdraw", PAIR),
+        None,
+        ("officer", "links", PAIR),
+    ],
+    "a link that was skipped as withdrawn": [
+        None,
+        ("feed", "links", PAIR),
+        ("feed", "links/withdraw", PAIR),
+        ("officer", "links", PAIR),
+    ],
     "an undone merge": [
         ("officer", "charts", chart(1, merged=["alias", "other"])),
         None,
@@ -146,6 +158,16 @@ HISTORIES: dict[str, list[tuple[str, str, object] | None]] = {
         ("stranger", "erasures?wait=complete", {"patient_ids": ["patient"], "reference": "DSR-1"}),
     ],
 }
+REFUSALS = {"a refused restoration": [422], "a refused withdrawal": [409]}
+# A preview shows no withdrawal. After these histories, this sender's list must be skipped as withdrawn.
+BARRED = {
+    "a withdrawal": ("officer", PAIR),
+    "a list and the withdrawal of a part": ("officer", TRIPLE),
+    "a restoration elsewhere and a second withdrawal": ("officer", PAIR),
+    "a refused restoration": ("officer", PAIR),
+    "a feed's withdrawal from its longer list": ("feed", TRIPLE),
+    "a link that was skipped as withdrawn": ("officer", PAIR),
+}
 
 
 @pytest.mark.parametrize("history", HISTORIES)
@@ -156,28 +178,40 @@ def test_a_restore_of_every_node_changes_nobodys_links_or_erasure(
         asked = {"patient_ids": IDS}
         previews = net.persist("site-1", "/v1/erasures/preview", json=asked)["patients"]
         erasures = net.persist("site-2", "/v1/erasures/find", json=asked)["erasures"]
-        fields = ("state", "identifiers", "reference", "requested_by", "accepted_at", "completed_at")
+        fields = ["state", "outcome", "identifiers", "drafts", "reference", "requested_by"]
+        fields += ["accepted_at", "fenced_at", "purged_at", "completed_at"]
         return [previews, [[(erasure or {}).get(field) for field in fields] for erasure in erasures]]
+
+    def send(sender: str, route: str, body: object) -> int | None:
+        site, headers = senders[sender]
+        status = net.call(site, f"/v1/{route}", json=body, headers=dict(headers)).status_code
+        return None if status == 503 else status
 
     net = federation(2, "--lease", "2s")
     senders = {
         "officer": ("site-1", {}),
         "feed": ("site-1", bearer(net, "site-1", "feed", "load")),
         "stranger": ("site-2", {}),
+        "stranger's feed": ("site-2", bearer(net, "site-2", "feed", "load")),
     }
     net.start().load("site-1", IDS[:3])
     tamsin("systems", "declare", net.folder / "site-1", "national")
     net.erase("site-1", ["erased"], "complete")
+    statuses = []
     for call in HISTORIES[history]:
         if call is None:
             back_up(net, tmp_path)
-            continue
-        (site, headers), route, body = senders[call[0]], f"/v1/{call[1]}", call[2]
-        eventually(lambda: net.call(site, route, json=body, headers=dict(headers)).status_code != 503)
+        else:
+            statuses.append(eventually(lambda: send(*call)))
+    assert [status for status in statuses if status >= 300] == REFUSALS.get(history, [])
     before = shown()
     restore(net, tmp_path)
     net.settle()
     assert shown() == before
+    if history in BARRED:
+        sender, body = BARRED[history]
+        site, headers = senders[sender]
+        assert net.persist(site, "/v1/links", json=body, headers=dict(headers))["withdrawn"] == [1]
 
 
 def test_a_restored_erasure_has_a_certificate_that_verifies(

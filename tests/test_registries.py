@@ -169,9 +169,8 @@ def test_an_interrupted_list_is_trouble_until_it_is_sent_again_and_then_costs_on
     eventually(lambda: site.status()["trouble"] is None)
 
 
-def test_the_mirror_gives_back_the_requests_of_those_who_are_listed_and_of_those_who_left(
-    federation: Callable[..., Federation], tmp_path: Path
-) -> None:
+def restored_with_a_mirror(federation: Callable[..., Federation], tmp_path: Path) -> Federation:
+    """The stopped nodes are back at a list of ten. Since then six have joined, of whom two have left."""
     net = federation(1)
     settings = net.folder / "site-1/site.toml"
     settings.write_text(f'mirror = "{net.folder / "mirror"}"\n' + settings.read_text())
@@ -191,12 +190,34 @@ def test_the_mirror_gives_back_the_requests_of_those_who_are_listed_and_of_those
         net.kill(node)
         shutil.rmtree(net.folder / node / "data")
         shutil.copytree(tmp_path / "backups" / node, net.folder / node / "data")
+    return net
+
+
+def test_the_mirror_gives_back_the_requests_of_those_who_are_listed_and_of_those_who_left(
+    federation: Callable[..., Federation], tmp_path: Path
+) -> None:
+    net = restored_with_a_mirror(federation, tmp_path)
     net.start()
     run("recover", net.folder)
     site = client(net)
     assert all(are_erased(net, ids(0, 16)))
     assert counts(site.registry(NAME).send(ids(0, 14), dry_run=True)) == (14, 0, 0)
     assert [(one["listed"], one["state"]) for one in site.registries()] == [(14, "taken")]
+
+
+def test_the_next_list_makes_the_requests_again_that_no_log_gives_back(
+    federation: Callable[..., Federation], tmp_path: Path
+) -> None:
+    net = restored_with_a_mirror(federation, tmp_path)
+    shutil.rmtree(net.folder / "mirror/office/recovery-log")
+    net.start()
+    run("recover", net.folder)
+    site = client(net)
+    assert are_erased(net, ids(0, 14)) == [True] * 10 + [False] * 4
+    # The first try finds the loss and gets 503, and the client sends the list again.
+    site.registry(NAME).send(ids(0, 14))
+    assert all(are_erased(net, ids(0, 14))) and site.status()["trouble"] is None
+    assert '"registry_requests_lost"' in net.call("site-1", "/v1/audit-trail/latest").text
 
 
 def test_at_a_terminal(federation: Callable[..., Federation], tmp_path: Path) -> None:

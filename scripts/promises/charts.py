@@ -54,6 +54,7 @@ class ChartStories(PersonStories):
         linked = {number: "draft"} if any("linked_to" in chart for chart in charts) else {}
         self.note("shared-number", t0=t0, shape=shape, patient=patient, fates=fates | linked, is_loaded=is_sent)
         self.erase_in_turn(rng, who, patient, fates, is_sent)
+        self.look_up(rng, [number])
 
     def story_strangers_draft(self, rng: random.Random, who: str) -> None:
         """A man's chart has a woman's number. She is erased, and nobody decides his draft, which must keep nothing open."""
@@ -63,6 +64,7 @@ class ChartStories(PersonStories):
         is_sent = all(self.send_chart(rng, {"id": id, "numbers": [number]} | traits)["status"] == 200 for id, traits in [(patient, HERS), (stranger, HIS)])
         self.note("shared-number", t0=t0, shape="a stranger's draft", patient=patient, fates={stranger: SPARED}, is_loaded=is_sent)
         self.erase(rng, who, [patient])
+        self.look_up(rng, [number])
 
     def story_decided_twice(self, rng: random.Random, who: str) -> None:
         """An erased woman's chart at another hospital arrives late. It was merged with a stranger's, and that is undone.
@@ -81,7 +83,7 @@ class ChartStories(PersonStories):
             for op in rng.choices(["approve", "cancel"], [2, 1], k=2) if shown["status"] == 200 else []:
                 self.anywhere(rng, op, f"/v1/drafts/{draft}/{op}", sites=[office], method="POST", who="bob", draft=draft,
                               shown=shown["got"]["erasures"], final=[403])
-        self.look_up(rng, [patient, late, stranger])
+        self.look_up(rng, [patient, late, stranger, number])
         for chart in (stranger, late, patient):  # so that no draft is left, and the twin needs none of them
             if self.erase(rng, who, [chart])["status"] != 202:
                 self.imported.append(chart)
