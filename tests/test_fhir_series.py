@@ -99,6 +99,18 @@ def hospital(federation: Callable[..., Federation], tmp_path: Path) -> Hospital:
     return Hospital(federation(1).start(), tmp_path)
 
 
+def test_an_export_without_a_time_changes_no_dated_label(hospital: Hospital) -> None:
+    full = hospital.export(1, "$export", BOTH)
+    (full / "manifest.json").unlink()
+    older_labels = hospital.labels.read_text()
+    hospital.labels.write_text(older_labels.replace("e-anna,", f"e-anna,{at(1)}"))
+    assert hospital.load(full, "--as-of", at(2)) == (0, 2)
+    hospital.labels.write_text(older_labels)
+    assert hospital.load(full) == (1, 2)
+    assert hospital.load(full, "--fhir-replace") == (1, 2)
+    assert hospital.load(full, "--as-of", at(3)) == (0, 2)
+
+
 def test_an_export_of_encounters_dates_its_retraction(hospital: Hospital) -> None:
     full = hospital.export(1, "$export", BOTH)
     later = hospital.export(

@@ -251,6 +251,13 @@ def test_a_load_without_a_time_changes_nothing_that_a_dated_load_wrote(net: Fede
     assert json.loads(load(net, file, "--as-of", "2026-03-03T00:00:00Z").stdout)["stored"] == 3
 
 
+def test_a_whole_stay_without_a_time_changes_no_dated_label(net: Federation) -> None:
+    post(net, "/v1/records?as_of=2026-03-02T00:00:00Z", "p,e,1,85,1\n")
+    assert post(net, "/v1/stays", "p,e,1,85,0\n").json().get("refused") == [1]
+    later = post(net, "/v1/stays?as_of=2026-03-03T00:00:00Z", "p,e,1,85,0\n")
+    assert later.json()["records"]["stored"] == 1
+
+
 def test_a_dated_hour_still_needs_a_time_after_it_was_lost_and_sent_again(net: Federation) -> None:
     post(net, "/v1/records?as_of=2026-03-02T00:00:00Z", "p,e,1,85,0\n")
     net.lose_disk("site-1")

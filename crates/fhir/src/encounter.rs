@@ -3,10 +3,9 @@
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 
+use crate::meta::Meta;
 use crate::moment::Moment;
-use crate::resources::{
-    Coding, Concept, Identifier, Lenient, Meta, Reference, is_among, is_withdrawn,
-};
+use crate::resources::{Coding, Concept, Identifier, Lenient, Reference, is_among, is_withdrawn};
 use crate::visits::VisitNumber;
 
 /// The statuses of an Encounter that is over, in FHIR R4 and R5.
@@ -106,7 +105,7 @@ impl Period {
 
 impl Encounter {
     pub(crate) fn is_withdrawn(&self) -> bool {
-        is_withdrawn(self.status.as_deref())
+        is_withdrawn(self.status.as_deref()) || self.meta.as_ref().is_some_and(|it| it.is_deleted)
     }
 
     pub(crate) fn is_finished(&self) -> bool {

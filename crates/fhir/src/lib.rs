@@ -15,6 +15,7 @@ mod labels;
 mod line;
 mod malformed;
 mod mapping;
+mod meta;
 mod moment;
 mod naming;
 mod observation;

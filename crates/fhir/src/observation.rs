@@ -5,8 +5,9 @@ use serde::Deserialize;
 use serde::de::IgnoredAny;
 
 use crate::encounter::Period;
+use crate::meta::Meta;
 use crate::moment::Moment;
-use crate::resources::{Concept, Lenient, Meta, Reference, is_among, is_withdrawn};
+use crate::resources::{Concept, Lenient, Reference, is_among, is_withdrawn};
 use crate::standing::{Reported, Stage, Standing};
 use crate::visits::NamedEncounter;
 
@@ -105,11 +106,11 @@ impl Observation {
     }
 
     pub(crate) fn is_subset(&self) -> bool {
-        self.meta.as_ref().is_some_and(Meta::is_subset)
+        self.meta.as_ref().is_some_and(|meta| meta.is_subset)
     }
 
     pub(crate) fn is_withdrawn(&self) -> bool {
-        is_withdrawn(self.status.as_deref())
+        is_withdrawn(self.status.as_deref()) || self.meta.as_ref().is_some_and(|it| it.is_deleted)
     }
 
     /// Whatever the system: the standard one has had two addresses, and some servers give none.

@@ -80,6 +80,8 @@ pub enum Caveat {
     UnreadableBounds,
     /// Two results for one measurement and time differ, and the times of their reports cannot be compared.
     Disputed,
+    /// A resource's `meta` speaks of deletion in a form that is not read.
+    PerhapsDeleted,
 }
 
 impl Caveat {
@@ -141,6 +143,11 @@ impl Caveat {
                 "Two results for one measurement and time differ, and the times at which they were \
                  issued cannot be compared, so the superseded one may have been used.",
             ),
+            Self::PerhapsDeleted => (
+                Doubt::UNREADABLE_CODE,
+                "Some data has a mark that may say that it is deleted. The mark cannot be read, so \
+                 the data was used.",
+            ),
             Self::Unrecognised => (
                 Doubt::UNREADABLE_CODE,
                 "Left out: results that are not Observations, or have neither a LOINC code nor one \
@@ -184,13 +191,16 @@ impl ChartedStay {
         let open_id = call.encounter_id.map(|id| bare_id(id, "Encounter"));
         let mut stay = Self::default();
         let sent = [&call.patient, &call.encounter, &call.observations];
-        if sent.into_iter().flatten().any(Resource::is_subset) {
-            stay.caveats.insert(Caveat::Incomplete);
+        for resource in sent.into_iter().flatten() {
+            stay.check_meta(resource);
         }
         let patient = match call.patient {
             Some(Resource::Patient(patient)) => {
                 stay.attribute(patient.id.as_deref().map(|id| id == patient_id))?;
                 refuse_modifiers(&patient.modifier_extension)?;
+                if patient.meta.as_ref().is_some_and(|meta| meta.is_deleted) {
+                    return Err("the EHR says that this patient's chart is deleted".into());
+                }
                 patient
             }
             _ => Patient::default(),
@@ -337,6 +347,18 @@ impl ChartedStay {
         Ok(())
     }
 
+    fn check_meta(&mut self, resource: &Resource) {
+        let Some(meta) = resource.meta() else {
+            return;
+        };
+        if meta.is_subset {
+            self.caveats.insert(Caveat::Incomplete);
+        }
+        if meta.doubtful_mark.is_some() {
+            self.caveats.insert(Caveat::PerhapsDeleted);
+        }
+    }
+
     fn check_bounds(&mut self, encounter: &Encounter) {
         if encounter.has_unreadable_bounds() {
             self.caveats.insert(Caveat::UnreadableBounds);
@@ -382,7 +404,7 @@ impl ChartedStay {
                 self.leave_out(ChartError::Malformed);
                 continue;
             };
-            is_partial |= resource.is_subset();
+            self.check_meta(&resource);
             match resource {
                 Resource::Observation(observation) => observations.push(*observation),
                 Resource::Patient(included) => {

@@ -1,12 +1,12 @@
 //! The few fields of FHIR R4 that Tamsin reads. None of these types can be printed.
 
-use jiff::Timestamp;
 use jiff::civil::Date;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use tamsin_records::is_padded;
 
 use crate::encounter::{Encounter, Location};
+use crate::meta::Meta;
 use crate::observation::Observation;
 use crate::outcome::Outcome;
 use crate::visits::{NamedEncounter, VisitNumber};
@@ -61,16 +61,15 @@ impl Resource {
         })
     }
 
-    /// Whether the server says that it has left parts of it out.
-    pub(crate) fn is_subset(&self) -> bool {
-        let meta = match self {
-            Self::Observation(observation) => &observation.meta,
-            Self::Patient(patient) => &patient.meta,
-            Self::Encounter(encounter) => &encounter.meta,
-            Self::Bundle(bundle) => &bundle.meta,
-            _ => return false,
-        };
-        meta.as_ref().is_some_and(Meta::is_subset)
+    /// What the server notes on it, if a stay is made of its type.
+    pub(crate) fn meta(&self) -> Option<&Meta> {
+        match self {
+            Self::Observation(observation) => observation.meta.as_ref(),
+            Self::Patient(patient) => patient.meta.as_ref(),
+            Self::Encounter(encounter) => encounter.meta.as_ref(),
+            Self::Bundle(bundle) => bundle.meta.as_ref(),
+            _ => None,
+        }
     }
 
     /// Whom it says that it is about.
@@ -93,33 +92,6 @@ pub struct Bundle {
     /// How many resources the search found.
     pub(crate) total: Option<u64>,
     meta: Option<Meta>,
-}
-
-/// What a server notes on any resource.
-#[derive(Clone, PartialEq, Deserialize)]
-#[serde(rename_all = "camelCase")]
-pub(crate) struct Meta {
-    last_updated: Option<String>,
-    tag: Option<Vec<Coding>>,
-    security: Option<Vec<Coding>>,
-}
-
-impl Meta {
-    /// When the server last changed the resource.
-    pub fn updated(&self) -> Option<Timestamp> {
-        self.last_updated.as_ref()?.parse().ok()
-    }
-
-    /// The same, as it was written.
-    pub fn updated_text(&self) -> Option<&str> {
-        self.last_updated.as_deref()
-    }
-
-    /// Whether the server says that it has left parts of the resource out.
-    pub fn is_subset(&self) -> bool {
-        let mut labels = self.tag.iter().chain(&self.security).flatten();
-        labels.any(|label| is_among(label.code.as_deref(), &["SUBSETTED", "REDACTED", "MASKED"]))
-    }
 }
 
 #[derive(Deserialize)]
@@ -178,7 +150,7 @@ impl Bundle {
 pub struct Patient {
     /// The server's id for the patient.
     pub id: Option<String>,
-    meta: Option<Meta>,
+    pub(crate) meta: Option<Meta>,
     pub(crate) gender: Option<String>,
     pub(crate) birth_date: Option<String>,
     multiple_birth_boolean: Option<bool>,
@@ -449,7 +421,7 @@ pub(crate) fn printable(name: &str) -> String {
 
 #[derive(Clone, PartialEq, Deserialize)]
 pub(crate) struct Coding {
-    system: Option<String>,
+    pub system: Option<String>,
     pub code: Option<String>,
     display: Option<String>,
 }

@@ -7,7 +7,8 @@ use jiff::Timestamp;
 use serde::Deserialize;
 use tamsin_records::digest_of;
 
-use crate::resources::{Meta, is_withdrawn, printable};
+use crate::meta::Meta;
+use crate::resources::{is_withdrawn, printable};
 
 /// Where one version of a resource was read, and what is known of its age.
 #[derive(Clone)]
@@ -94,7 +95,7 @@ impl Envelope {
     }
 
     pub fn is_subset(&self) -> bool {
-        self.meta.as_ref().is_some_and(Meta::is_subset)
+        self.meta.as_ref().is_some_and(|meta| meta.is_subset)
     }
 
     pub fn is_withdrawn(&self) -> bool {
@@ -141,7 +142,7 @@ impl Deletions {
 pub(crate) struct SoftDeletion {
     pub resource_type: String,
     pub id: String,
-    meta: serde_json::Value,
+    meta: Meta,
 }
 
 impl SoftDeletion {
@@ -153,41 +154,17 @@ impl SoftDeletion {
         let Ok(resource) = serde_json::from_str::<Self>(text) else {
             return Ok(None);
         };
-        let is_used = resource.kind().is_some();
-        let mut is_deleted = false;
-        for (name, value) in resource.marks().filter(|_| is_used) {
-            let value = value.to_lowercase();
-            match value.as_str() {
-                "true" | "deleted" | "soft-deleted" | "hard-deleted" => is_deleted = true,
-                "false" | "null" => {}
-                _ => {
-                    return Err(format!(
-                        "meta has {}, which may say that this resource is deleted, in a form that is \
-                         not read; list each deletion in a Bundle of DELETE requests instead",
-                        printable(name)
-                    ));
-                }
-            }
+        if resource.kind().is_none() {
+            return Ok(None);
         }
-        Ok(is_deleted.then_some(resource))
-    }
-
-    /// The name and the value of each field, extension and tag of `meta` that speaks of deletion.
-    fn marks(&self) -> impl Iterator<Item = (&str, String)> {
-        let plain =
-            |value: &serde_json::Value| value.as_str().map_or(value.to_string(), Into::into);
-        let listed = |name| self.meta[name].as_array().into_iter().flatten();
-        let fields = self.meta.as_object().into_iter().flatten();
-        let fields = fields.map(move |(name, value)| (name.as_str(), plain(value)));
-        let extensions = listed("extension").filter_map(move |extension| {
-            let mut fields = extension.as_object()?.iter();
-            let value = fields.find(|(name, _)| name.starts_with("value"));
-            let value = value.map_or(String::new(), |(_, value)| plain(value));
-            Some((extension["url"].as_str()?, value))
-        });
-        let tags = listed("tag").filter_map(|tag| tag["code"].as_str());
-        let marks = (fields.chain(extensions)).chain(tags.map(|code| (code, code.to_owned())));
-        marks.filter(|(name, _)| name.to_lowercase().contains("delet"))
+        match &resource.meta.doubtful_mark {
+            Some(name) => Err(format!(
+                "meta has {}, which may say that this resource is deleted, in a form that is not \
+                 read; list each deletion in a Bundle of DELETE requests instead",
+                printable(name)
+            )),
+            None => Ok(resource.meta.is_deleted.then_some(resource)),
+        }
     }
 
     /// The name of its type, if stays are made of that type or depend on it.
@@ -198,6 +175,6 @@ impl SoftDeletion {
 
     /// When it was deleted, if the server says.
     pub fn updated(&self) -> Option<Timestamp> {
-        self.meta["lastUpdated"].as_str()?.parse().ok()
+        self.meta.updated()
     }
 }

@@ -39,13 +39,14 @@ impl Listing {
                     break;
                 }
             }
-            if !is_folder
-                && job_of(&whole_path).is_some()
-                && let Some(folder) = whole_path.parent()
-                && Markers::of(folder)?.disown(&whole_path)
-            {
-                return Err(Error::Uncommitted(path.into()));
-            }
+        }
+        if !is_folder
+            && let Ok(whole_path) = path.canonicalize()
+            && job_of(&whole_path).is_some()
+            && let Some(folder) = whole_path.parent()
+            && Markers::of(folder)?.disown(&whole_path)
+        {
+            return Err(Error::Uncommitted(path.into()));
         }
         match is_folder {
             true => listing.add_folder(path)?,

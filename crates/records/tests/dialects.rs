@@ -292,6 +292,13 @@ fn only_the_files_that_databricks_has_committed_are_read() {
 }
 
 #[test]
+fn an_uncommitted_csv_file_is_refused_when_it_is_named() {
+    let name = "part-0-tid-1-a.csv";
+    let table = folder(&[("_started_1", ""), (name, "")]);
+    check_refusal(read(table.path().join(name)), "no part of its table");
+}
+
+#[test]
 fn a_log_of_an_unknown_kind_refuses_its_folder() {
     let both = "s3://icu/a.parquet s3://icu/b.parquet";
     let with_note = |note| folder(&[("a.parquet", ""), ("ward=1/b.parquet", ""), note]);

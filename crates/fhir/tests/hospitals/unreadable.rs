@@ -193,3 +193,42 @@ fn a_calls_ids_may_be_written_as_references() {
     assert_eq!(hours(&card.rows), "1: HR=80");
     assert!(card.caveats.is_empty());
 }
+
+#[test]
+fn what_meta_marks_as_deleted_is_gone_from_a_card_as_from_a_load() {
+    let (stay, mapping) = (encounter(json!({})), Mapping::default());
+    let state = json!({"url": "https://ehr.example/deleted-state", "valueString": "soft-deleted"});
+    for meta in [
+        json!({"extension": [state]}),
+        json!({"deleted": true}),
+        json!({"tag": [{"code": "DELETED"}]}),
+        json!({"tag": [{"system": "https://ehr.example/deleted", "code": "true"}]}),
+    ] {
+        for id in [json!("lactate"), Value::Null] {
+            let deleted = lactate(14.0, json!({"id": id, "meta": meta}));
+            check(&stay, &[pulse(0.5, 80.0), deleted], "1: HR=80");
+        }
+        let results = || bundle(&[pulse(0.5, 80.0)]);
+        let of_deleted_patient = Prefetched {
+            patient: serde_json::from_value(with(patient(), json!({"meta": meta}))).ok(),
+            ..call(&stay, results())
+        };
+        let of_deleted_stay = call(&encounter(json!({"meta": meta})), results());
+        for call in [of_deleted_patient, of_deleted_stay] {
+            assert!(ChartedStay::read(&mapping, call).is_err());
+        }
+    }
+}
+
+#[test]
+fn a_mark_of_deletion_that_is_not_read_is_named() {
+    let (stay, mapping) = (encounter(json!({})), Mapping::default());
+    let marked = |meta| [lactate(14.0, json!({"id": "lactate", "meta": meta}))];
+    let doubtful = marked(json!({"deletedAt": at(2.0)}));
+    let card = ChartedStay::read(&mapping, call(&stay, bundle(&doubtful))).unwrap();
+    assert!(card.caveats.contains(&Caveat::PerhapsDeleted));
+    let refusal = load(&mapping, &stay, &doubtful).err().unwrap();
+    assert!(refusal.contains("deletedAt"), "{refusal}");
+    let (card, _) = check(&stay, &marked(json!({"deleted": false})), "2: Lactate=14");
+    assert!(card.caveats.is_empty());
+}

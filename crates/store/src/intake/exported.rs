@@ -82,7 +82,7 @@ impl Chart {
             || new_date.is_some_and(|date| self.has_later_date(encounter, date));
         let verdict = if is_outdated {
             Err(StayRefusal::Outdated)
-        } else if as_of.values_ms.is_none() && self.would_change_stated(encounter, &changes) {
+        } else if self.lacks_time(encounter, &changes.of_values, as_of) {
             Err(StayRefusal::Blind)
         } else if sent.is_vouched_for
             || self.is_proven(encounter, sent, &offer, &standing, &cells, new_date)
@@ -104,6 +104,9 @@ impl Chart {
             let is_replaced = self.is_replaced_onset(encounter, sent_onset, &changes);
             let is_replaced = is_replaced && !sent.is_vouched_for;
             self.judge_labels(encounter, &changes, &standing, is_replaced, as_of)?;
+            if self.lacks_time(encounter, &changes.of_labels, as_of) {
+                return Err(StayRefusal::Blind);
+            }
         }
 
         let is_fresh_start =

@@ -119,7 +119,8 @@ impl Chart {
         let ignores_removal = !revision.rows.is_empty()
             && !is_later(as_of.values_ms, times.latest())
             && self.is_removed_unknown_to(encounter, sent);
-        let lacks_time = as_of.values_ms.is_none() && self.would_change_stated(encounter, &changes);
+        let lacks_time =
+            self.lacks_time(encounter, &(&changes.of_values | &changes.of_labels), as_of);
         if !is_vouched_for && (!is_explained || ignores_removal || lacks_time) {
             return Err(StayRefusal::Blind);
         }
@@ -142,10 +143,9 @@ impl Chart {
         Ok(self.store_whole(revision, &changes, kind, is_relabelled, as_of))
     }
 
-    /// Whether a load with a time has sent an hour whose values would change.
-    pub(super) fn would_change_stated(&self, encounter: u128, changes: &Changes) -> bool {
-        let mut hours = changes.of_values.iter();
-        hours.any(|&hour| self.is_stated(encounter, hour))
+    /// Whether a load that states no time would change an hour that one with a time has sent.
+    pub(super) fn lacks_time(&self, encounter: u128, hours: &BTreeSet<u32>, as_of: AsOf) -> bool {
+        as_of.values_ms.is_none() && hours.iter().any(|&hour| self.is_stated(encounter, hour))
     }
 
     /// Makes the revision's rows the whole of its stay, and notes their times.
