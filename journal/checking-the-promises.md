@@ -396,6 +396,23 @@ The record shows the clean checkpoint in between, and the old name only after th
 The judge is unchanged. A second reader confirmed both causes from the records. That reader also found that the first new readings were too close to survive rounding,
 and that erasing every such patient again could hide a lost request. Both are corrected.
 
+## After the redesigns
+
+Two runs with the full deck, 3 hubs and 5 sites, used a debug build from about c65f26b8. The machine has 32 cores. Its load averaged 260, and reached 1,140 in the ninth minute.
+**Both failed.** These figures are from their records after 76 faults, before the audits and the twin.
+
+| seed | learner | requests | promises broken, and how often |
+|---|---|---|---|
+| 73101 | `ridge` | 594,179 | 8, 19 (141), 32 (1), 33 (91), 38 (9), 72 (1) |
+| 73102 | `mlp` | 547,853 | 8 (4), 19 (132), 38 (4), 42 (1), 52 (1), 62 (17), 65 (39 or more) |
+
+- **8 and 38 about national numbers** are a mistake of a lookup that we had just added. It asked about a number that an index had linked, which is rightly erased with its chart. That shape no longer asks.
+- **65** was the judge. What a link's draft erases now goes under its patient's case, so such a line has the time of the approval. The judge now demands that time and that approver, and the record keeps it.
+- **62** is the [known addendum](../docs/known-issues.md) of a hospital that had stored nothing.
+- **42 is open.** While a recovery left out the holder of an unmerged duplicate, its draft got 404. The erasure stayed `fenced` and waited for that hospital.
+- **52** began at a load of 450 to 1,000, when the members of etcd did not answer each other. In 73101 a client then waited 90 s for a preview, and stopped.
+- **19, 32, 33, 72 and one case of 38 are not traced here.**
+
 ## What it still cannot see
 
 - **Size.** It has a few thousand patients and erasures, so nothing that needs a year of requests, 40 hospitals, a large load on a narrow link, or much memory. On narrow links it judges

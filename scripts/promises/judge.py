@@ -171,6 +171,8 @@ class History:
         self.follow_rows()
         for _ in range(4):  # the longest chain of links
             for (a, b), sent in self.sent.items():
+                if a not in self.id or b not in self.id:  # No site answered their preview, so no reply can be told to be about them.
+                    continue
                 self.kin[a] |= self.kin[b]
                 if self.may[a] < self.withdrawn[a, b] and sent < self.must[a]:  # Whoever sends a late link, only an approval erases its other end.
                     self.may.note(b, max(self.may[a], sent))

@@ -104,12 +104,21 @@ def own_line(h: History) -> Iterator:
     for e in h.by_op["erase"]:
         if e.get("reference", "").startswith("case-"):
             tries[e["site"], e["reference"]].append(e)
+    approvals = defaultdict(list)
+    for e in h.by_op["approve"]:
+        for id in e["shown"]:
+            approvals[id].append(e)
     for export in h.ok("export"):
         site, lines = export["site"], [line for line in export["got"] if line["reference"].startswith("case-")]
         for line in lines:
             asked = tries[site, line["reference"]]
             is_right = any(e["who"] == line["requested_by"] for e in asked)
-            if is_right and line["kind"] != "addendum" and not any(e["status"] == 409 or h.too_long(e) for e in asked):  # A draft is requested only when it is approved.
+            is_linked = line["id"] in approvals and line["approved_by"] and not any(h.id.get(p) == line["id"] for e in asked for p in e["patient_ids"])
+            if is_right and is_linked:  # What a link's draft erases goes under its patient's case, from the time of the approval.
+                at = datetime.fromisoformat(line["accepted_at"]).timestamp() - export["clock"]
+                is_right = any(e["who"] == line["approved_by"] and (line["kind"] == "addendum" or e["t0"] - 0.1 < at < (e["t1"] if e["status"] == 202 else export["t1"]) + 0.1)
+                               for e in approvals[line["id"]])
+            elif is_right and line["kind"] != "addendum" and not any(e["status"] == 409 or h.too_long(e) for e in asked):  # A draft is requested only when it is approved.
                 at = datetime.fromisoformat(line["accepted_at"]).timestamp() - export["clock"]
                 answered = asked[-1]["t1"] if all(e["status"] == 202 for e in asked) else export["t1"]  # A failed try may arrive late.
                 is_right = asked[0]["t0"] - 0.1 < at < answered + 0.1
