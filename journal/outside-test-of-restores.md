@@ -5,7 +5,7 @@ The first runs used a build from just before "Go on without a trail that has pas
 
 ## What was found
 
-Both finds need a restore of every node in which only an earlier release's trail is left of the time since the backup. Such a trail has no recovery log beside it. Both are [known issues](../docs/known-issues.md), and a new backup after the upgrade ends the exposure.
+Both finds need a restore of every node in which only an earlier release's trail is left of the time since the backup. Such a trail has no recovery log beside it. The first is a [known issue](../docs/known-issues.md), and a new backup after the upgrade ends the exposure.
 
 **A merge that was undone comes back with no alarm, and a stranger is erased.** We saw it with backups that 58204880 had written, and [the script](../tests/known_bugs/ledger/earlier_trail_brings_back_an_undone_merge.py) shows it with the logs left out.
 **58204880 passes that script,** since it noted `links_lost` and made drafts. The changelog says that such links are no longer named, but the runbook asked for them again only if `tamsin recover` had listed lines. If only links or charts were lost, nothing halts.
@@ -14,8 +14,8 @@ The fix would be to halt for a `linked` line beyond the ledger's last mark of th
 `tamsin restore` now says what to repeat when all the backups are an earlier release's, and so does the runbook.
 
 **A damaged trail passes its check.** A trail that cannot be opened keeps the site from serving. One whose bytes are wrong is set aside as `damaged-*`, and the check runs on what is left.
-[The script](../tests/known_bugs/ledger/damaged_earlier_trail_passes_its_check.py) then finds an erased patient in the model, and no trouble in the status. 58204880 does the same.
-Waiting for every damaged trail would stop sites whose log has everything. Waiting only for those without a log needs a lasting note of that, since the logs are taken out before the trails are merged.
+[The script](../tests/known_bugs/fixed/damaged_earlier_trail_passes_its_check.py) then finds an erased patient in the model, and no trouble in the status. 58204880 does the same.
+Waiting for every damaged trail would stop sites whose log has everything. Waiting only for those without a log needs a lasting note of that, since the logs are taken out before the trails are merged. That has since been built: the site leaves a file where it takes a log out, and a damaged trail without that file counts as one that cannot be merged.
 
 **One thing to weigh, which has nothing to do with restores.** With `shared` ids, site-1 sends chart A as merged with B, and only site-2 has records under B. Erasing A leaves B in a draft. Erasing B now erases A at once, where 58204880 made a draft. The preview shows it.
 

@@ -13,6 +13,9 @@ const PREFIX: &str = "written-by-";
 pub struct TrailMarker(String);
 
 impl TrailMarker {
+    /// A site leaves a file of this name in a restored trail's folder when it takes a recovery log out of that.
+    pub const HAD_LOG: &str = "had-a-recovery-log";
+
     /// The site with this public identity key. Names such as `site-1` recur in every federation.
     pub fn of(identity: &[u8; 32]) -> Self {
         Self(format!("{PREFIX}{}", hex::encode(&identity[..8])))

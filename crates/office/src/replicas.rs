@@ -516,6 +516,9 @@ fn merge_restored(
             Ok(()) if has_log(&restored) => {}
             Ok(()) => fs::remove_dir_all(restored)?,
             Err(fault) if fault.is_damage() => {
+                if fs::remove_file(restored.join(tamsin_node::TrailMarker::HAD_LOG)).is_err() {
+                    return Err(Fault::OnlyWord(restored));
+                }
                 let aside = folder.join(format!("{DAMAGED}{name}"));
                 tracing::error!(%fault, kept = %aside.display(), "a restored trail is damaged");
                 fs::rename(restored, aside)?;

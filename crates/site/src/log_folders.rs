@@ -79,6 +79,10 @@ impl LogFolders {
                 self.has_restored_trail = true;
                 self.gather(office, &path, marker)?;
             } else if is_log && folder != office {
+                // Without this note, a damaged trail here is waited for.
+                if name == FOLDER && path.join(HEADS).exists() {
+                    _ = File::create(folder.join(TrailMarker::HAD_LOG));
+                }
                 self.added.push(set_aside(&path, office)?);
             } else if name.starts_with(ADDED) {
                 self.added.push(path);

@@ -1,9 +1,8 @@
 """A patient is erased after the backup. Every node is then restored, with later trails that have no recovery
 log beside them, as an earlier release's backups have none. The trail that shows the erasure is damaged.
-The site sets it aside, and serves a model with that patient (promise 226).
+The site must not serve until its operator has given that trail up (promise 226).
 
-Cause: `merge_restored` in crates/office takes damage for the end of a merge. Right: the site does not serve
-until its operator has given that trail up. The control leaves the trail whole.
+The control leaves the trail whole.
 """
 
 import sys
@@ -32,6 +31,12 @@ def check() -> str:
     c.start(*c.nodes)
     status = c.until("the site serves, or says why not", has_decided)
     need(not status["serving"], f"BUG: the site serves {status['records']} records, where 1 was left")
+    if "control" not in sys.argv:
+        need("restored-1 is damaged" in status["trouble"], f"BUG: the status does not name the trail: {status['trouble']}")
+        c.kill("site-1")
+        (c.dir / "site-1/data/office/restored-1").rename(c.dir / "given-up")
+        c.start("site-1")
+        c.until("the site serves without it", lambda: c.ask("site-1", "/v1/status")["serving"])
     return "ok"
 
 
