@@ -12,8 +12,8 @@ from common import put
 from harness import Cluster, binary, need, run, scratch, spawn
 from workers import quick, worker
 
-# Only the hospital's records have so many rows. A trainer that waits shows that by its name.
-WAIT = """while len(data.labels) == 24000 and os.path.exists("HOLD"):
+# Only the hospital's records have so many rows: 24,000, less the tenth that is held out. A trainer that waits shows that by its name.
+WAIT = """while len(data.labels) > 20000 and os.path.exists("HOLD"):
             __import__("ctypes").CDLL(None).prctl(15, b"held")
             time.sleep(0.05)"""
 
