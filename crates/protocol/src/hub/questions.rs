@@ -21,6 +21,9 @@ use crate::{
 /// hospitals fit into it.
 const LATE_DRAFTS_BYTES_MAX: usize = 4 << 20;
 
+/// One entry looks behind this many drafts of earlier releases.
+const EARLIER_DRAFTS_AN_ENTRY: usize = 512;
+
 /// Two charts that have one number, of which only one is erased.
 pub(super) struct Rivals {
     number: Pseudonym,
@@ -135,6 +138,21 @@ impl EntryBuilder<'_> {
                 self.draft_rivals(charts[0].1, rivals);
             }
         }
+    }
+
+    /// Earlier releases kept a chart that a feed had linked to an erased chart's number in that number's
+    /// draft. This gives each its own, for the drafts from `start` on. Returns where to go on, if anywhere.
+    pub(super) fn question_behind_earlier_drafts(
+        &mut self,
+        start: [Pseudonym; 2],
+    ) -> Option<[Pseudonym; 2]> {
+        let state = self.state;
+        let mut pairs = state.earlier_drafts(start);
+        let step = pairs.by_ref().take(EARLIER_DRAFTS_AN_ENTRY);
+        let words = step.filter_map(|ends| self.links.get(ends));
+        let waiting = Vec::from_iter(words.filter(|&word| state.as_waiting(word).is_some()));
+        self.question_late_carriers(&waiting);
+        pairs.next()
     }
 
     /// Has the `reply` to some links name the drafts that they cause by giving an erased chart's number

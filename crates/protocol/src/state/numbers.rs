@@ -194,12 +194,13 @@ impl Identities<'_> {
             return said;
         }
         let feeds = self.feeds_linking(&pair);
-        let is_theirs = || {
-            let mut holders = self.holders(chart).peekable();
-            holders.peek().is_some() && holders.all(|hospital| feeds.contains(&hospital))
+        // Among shared ids, only records show which end is the chart. Other hospitals may hold them too.
+        let is_chart = || {
+            let has_no_rival = self.holders(number).next().is_none();
+            (self.holders(chart)).any(|hospital| has_no_rival || feeds.contains(&hospital))
         };
         if feeds.is_empty()
-            || !pair.is_local_end(chart) && (pair.is_local_end(number) || !is_theirs())
+            || !pair.is_local_end(chart) && (pair.is_local_end(number) || !is_chart())
         {
             return said;
         }

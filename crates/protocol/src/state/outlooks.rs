@@ -74,7 +74,8 @@ impl<'a> Holds<'a> {
             // A link is somebody's word, which only an officer can overrule.
             let is_alike = self.identities.pair(from, to).has_link() || !is_stranger(&drafted.ids);
             let is_held = |&id: &Pseudonym| state.erasures.waiting_for(id).next().is_some();
-            awaits_draft = is_alike && (self.has_unsure_member || drafted.ids.iter().any(is_held));
+            awaits_draft = is_alike && (self.has_unsure_member || drafted.ids.iter().any(is_held))
+                || self.identities.has_unasked_carrier(from, to);
             is_alike
         });
         alike.retain(|&id| is_erased(id));

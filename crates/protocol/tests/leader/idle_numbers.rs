@@ -97,3 +97,32 @@ fn a_later_request_for_it_covers_the_erased_chart() {
         assert_eq!(script.status(id(1)).unwrap().identifiers, 2);
     }
 }
+
+#[test]
+fn a_chart_that_a_feed_links_to_it_waits_whichever_hospitals_hold_that_chart() {
+    for holders in [&[2, 3][..], &[3]] {
+        let link_chart = |script: &mut Script| {
+            for &site in holders {
+                script.enrol(site, id(20));
+            }
+            script.call(2, limited(link([20, 1])));
+        };
+        let mut early = with_charts(&[(10, 50, &[1])]);
+        link_chart(&mut early);
+        early.check_erasing(10, &[10], &[20]);
+        for mut late in after_erasure() {
+            link_chart(&mut late);
+            assert_eq!(late.hub.state().set_aside_at(SiteId(3)), [id(20)]);
+        }
+    }
+}
+
+#[test]
+fn another_carrier_waits_when_the_erased_chart_was_linked_by_only_one_of_its_holders() {
+    let mut script = with_charts(&[(20, 50, &[1])]);
+    for site in [1, 3] {
+        script.enrol(site, id(10));
+    }
+    script.call(1, limited(link([10, 1])));
+    script.check_erasing(10, &[10], &[20]);
+}

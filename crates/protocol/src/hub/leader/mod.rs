@@ -35,7 +35,7 @@ use super::session::{Preamble, Session};
 use super::settings::{GRACE_MS, Settings};
 use super::slots::Slots;
 use crate::{
-    Application, CallId, CopyName, Event, LogIndex, Millis, Query, ReceiptKey, Reply,
+    Application, CallId, CopyName, Event, LogIndex, Millis, Pseudonym, Query, ReceiptKey, Reply,
     SignedConfiguration, SignedHead, Signer, SiteId, State, Subject, ToSite,
 };
 
@@ -95,6 +95,8 @@ pub(super) struct LeaderState {
     built_at: Millis,
     /// Whether the last entry left the attestations and calls waiting. No two in a row do.
     was_last_entry_brief: bool,
+    /// Each leader goes once through the drafts that earlier releases left. This is where it goes on.
+    next_earlier_draft: Option<[Pseudonym; 2]>,
     /// Until the ledger says that it is over, the leader acts on nothing. It then goes on listening
     /// until enough keepers have been heard.
     survey: Option<Survey>,
@@ -145,6 +147,7 @@ impl LeaderState {
             told_subjects: Vec::new(),
             built_at: now,
             was_last_entry_brief: false,
+            next_earlier_draft: Some(Default::default()),
             survey: Survey::of(state, precautions),
             took_office_at: now,
             written_at: now,

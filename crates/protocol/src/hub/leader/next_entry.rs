@@ -133,6 +133,8 @@ impl LeaderState {
                 entry.take_up_to(limit_bytes, || self.slots.next_attestation());
             }
             entry.rename_reused_drafts();
+            self.next_earlier_draft = (self.next_earlier_draft)
+                .and_then(|start| entry.question_behind_earlier_drafts(start));
             entry.resolve_persons(&mut self.slots.held_back);
             self.add_applications(&mut entry);
         }

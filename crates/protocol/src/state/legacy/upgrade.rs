@@ -8,7 +8,7 @@ use tamsin_tables::{Map, tables};
 
 use super::State;
 use super::behind_drafts::BehindDrafts;
-use crate::state::Hold;
+use crate::state::{Hold, Identities, ends};
 use crate::{LogIndex, Pseudonym};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -50,7 +50,36 @@ impl Inferred {
     }
 }
 
+impl Identities<'_> {
+    /// Whether `number` waited in a draft of the `erased` chart under the earlier rules, and a feed has linked
+    /// it to records that have no draft of their own yet. Those rules kept such records in the number's draft.
+    pub(in crate::state) fn has_unasked_carrier(
+        &self,
+        erased: Pseudonym,
+        number: Pseudonym,
+    ) -> bool {
+        let is_unasked = |chart| {
+            !self.is_erased(chart)
+                && self.holders(chart).next().is_some()
+                && self.pair(chart, number).has_link()
+                && self.graph.get(ends(chart, erased)).is_none()
+        };
+        self.state.inferred.was_draft(ends(erased, number))
+            && self.carries(erased, number)
+            && self.charts_with(number).into_iter().any(is_unasked)
+    }
+}
+
 impl State {
+    /// The pairs that were drafts when the third vocabulary began, in order and from `start` on.
+    pub(crate) fn earlier_drafts(
+        &self,
+        start: [Pseudonym; 2],
+    ) -> impl Iterator<Item = [Pseudonym; 2]> {
+        let pairs = self.inferred.drafts.starting_at(start);
+        pairs.map(|(ends, ())| ends)
+    }
+
     /// Has the present rules judge every draft, and every erasure that waits for one. Call it as soon as
     /// the ledger has named the third vocabulary.
     pub(in crate::state) fn stop_inferring(&mut self, log_index: LogIndex) {
