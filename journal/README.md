@@ -20,6 +20,7 @@ After 58204880 we stopped patching four designs whose fixes kept breeding bugs. 
 - [What is present but unreadable](present-but-unreadable.md) never counts as absent.
 - Stored records: [dated hours](a-dated-hour-needs-a-time.md), [old copies](what-an-old-copy-cannot-prove.md), [unique encounter ids](unique-encounter-ids.md), [spellings at a predecessor](spellings-at-a-predecessor.md) and [patients whom no id explains](patients-whom-no-id-explains.md).
 - [What the missing members are worth](what-members-are-worth.md), and [a weight that members earn](a-weight-that-members-earn.md).
+- [What the redesigns cost](what-the-redesigns-cost.md) in speed.
 - [One wire format for each release](one-wire-format.md).
 - [PyTorch without its libraries for GPUs](pytorch-without-a-gpu.md): why the tests still install those.
 
