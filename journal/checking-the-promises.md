@@ -398,20 +398,22 @@ and that erasing every such patient again could hide a lost request. Both are co
 
 ## After the redesigns
 
-Two runs with the full deck, 3 hubs and 5 sites, used a debug build from about c65f26b8. The machine has 32 cores. Its load averaged 260, and reached 1,140 in the ninth minute.
-**Both failed.** These figures are from their records after 76 faults, before the audits and the twin.
+Two runs with the full deck, 3 hubs and 5 sites, used a debug build from about c65f26b8. The machine has 32 cores. Its load averaged 200, and reached 1,140 in the tenth minute.
+**Both failed,** and neither was repeated. They reached their audits and twins, and those passed, as did the backups and the restores of every node. We stopped their self-tests after 14 and 9 lies, which were all caught.
 
-| seed | learner | requests | promises broken, and how often |
-|---|---|---|---|
-| 73101 | `ridge` | 594,179 | 8, 19 (141), 32 (1), 33 (91), 38 (9), 72 (1) |
-| 73102 | `mlp` | 547,853 | 8 (4), 19 (132), 38 (4), 42 (1), 52 (1), 62 (17), 65 (39 or more) |
+| seed | learner | faults | requests | erasures | promises broken, and how often |
+|---|---|---|---|---|---|
+| 73101 | `ridge` | 81 | 720,624 | 2,730 | 8 (6), 38 (6), 72 (1); a client also stopped |
+| 73102 | `mlp` | 82 | 756,611 | 3,242 | 8 (6), 38 (6), 42 (1), 52 (1), 62 (17); 65 until its judge was changed |
 
-- **8 and 38 about national numbers** are a mistake of a lookup that we had just added. It asked about a number that an index had linked, which is rightly erased with its chart. That shape no longer asks.
-- **65** was the judge. What a link's draft erases now goes under its patient's case, so such a line has the time of the approval. The judge now demands that time and that approver, and the record keeps it.
-- **62** is the [known addendum](../docs/known-issues.md) of a hospital that had stored nothing.
-- **42 is open.** While a recovery left out the holder of an unmerged duplicate, its draft got 404. The erasure stayed `fenced` and waited for that hospital.
-- **52** began at a load of 450 to 1,000, when the members of etcd did not answer each other. In 73101 a client then waited 90 s for a preview, and stopped.
-- **19, 32, 33, 72 and one case of 38 are not traced here.**
+- **62 is the product.** An erasure overtook a first load, and said `not_found`. After the ledger was lost it got the [known addendum](../docs/known-issues.md) of a hospital that had stored nothing. All 17 concern that patient.
+- **42 is the product, and is open.** While a recovery left out the holder of an unmerged duplicate, its draft got 404, and the status did not name it. The erasure stayed `fenced` and waited for that hospital.
+  Probably the duplicate counts as an idle number while that roster is away. The clerk then asked for it by name, so we did not see whether the draft returns.
+- **8 and 38 are the check.** A lookup that we had just added asked about a number that an index had linked, which is rightly erased with its chart. All twelve are of that shape, which no longer asks.
+- **65 was the judge.** What a link's draft erases now goes under its patient's case, so such a line has the time of the approval. The judge now demands that time and that approver, and both records keep it. Nobody else has read that change.
+- **52, 72 and the client are very likely the load.** All three fell in the three minutes in which it was over 500. The members of etcd did not answer each other, a request took 14.3 s, and a preview got no answer for 90 s.
+
+We also judged both records before their ends. That showed violations of 19, 32 and 33 which the whole records lack, since a scene and one patient's id had yet to be noted.
 
 ## What it still cannot see
 

@@ -6,7 +6,7 @@ After 58204880 we set out to end every known bug that loses data or answers wron
 
 | aim | result |
 |---|---|
-| The listed bugs of identity, restores, loads and members pass as ordinary tests | They do. A stay under two patients and a misspelt id need a hospital's word first, and are [limits](../docs/limits.md) without it. Four new or remaining bugs are in [the known issues](../docs/known-issues.md). |
+| The listed bugs of identity, restores, loads and members pass as ordinary tests | They do. A stay under two patients and a misspelt id need a hospital's word first, and are [limits](../docs/limits.md) without it. Five new or remaining bugs are in [the known issues](../docs/known-issues.md). |
 | Under 3% of requests need a person | Met by national number, at 42 of 2,000 also with readmissions. **Missed by record number with readmissions,** at 102 ([why](three-rules-of-identity.md#what-it-costs)). |
 | Less live code for identity | About 1,040 lines fewer, and 1,870 are in `state/legacy/`. The source as a whole grew by about 9,000 lines. |
 | A trail never writes to the ledger | Met. **The price is a regression:** if only an earlier release's trails are left, an undone merge comes back ([the test](outside-test-of-restores.md)). |
@@ -23,7 +23,7 @@ Most decisions were argued, and only the chosen design was built. Their pages sa
 
 - **Five outside tests** each had about 25 minutes: [persons](outside-test-of-persons.md), [lists](outside-test-of-lists.md), [restores](outside-test-of-restores.md), [loads](outside-test-of-loads.md) and [members' worth](outside-test-of-worth.md). Their fixes have had no second tester.
 - **[A second reading](second-reading-of-the-redesigns.md)** found a test that had been changed to allow a stranger's erasure. Both are mended. It did not see three later changes: the mirror without its log in `test_histories.py`, the row count in `audit_whose_worker_is_killed…`, and `weak_members_at_a_small_hospital…`. Nobody has read its own changes to the judge of promises.
-- **Both runs of [the promise check](checking-the-promises.md#after-the-redesigns) failed,** on an overloaded machine, and several violations are not traced. It has not run on the final code.
+- **Both runs of [the promise check](checking-the-promises.md#after-the-redesigns) failed,** on an overloaded machine. Two causes are bugs of the product, and are among the known issues. It has not run on the final code.
 - **Chaos with seed 770105** ran to its end at 58204880, with 5.2M requests, 44 faults and no violation. [The slow status](status-waits-for-the-disk.md) has a likely cause, which is mended. It has not run at that size since.
 - **A first run of all checks, on 2ca20c42, was stopped** at a load of over 1,000. Two of its first 52 tests had failed. `a_request_that_links_make_enormous…` passed on 3476ac74, which has a fix of previews. The output of `a_loss_that_most_hospitals_cannot_see…` was lost with the run, and somebody had also ended one of that run's sites by mistake.
 - **The suites then ran one by one on 3476ac74 and just before it.** Nine tests failed, each for a cause that we found: four circles of imports, an outdated reference, six tests whose mirror now exposes the lost ledger, and a script that counted a trainer's rows.

@@ -165,14 +165,13 @@ class History:
             for chart, fate in e["fates"].items():
                 for pair in permutations([e["patient"], chart]) if "erase" in fate else []:
                     self.sent.note(pair, e["t0"]), self.linked.note(pair, e["t1"] if e["is_loaded"] and fate == "erase" else NEVER)
-        self.person = {p: {p} for p in self.id}  # the identifiers that surely share an erasure
-        self.kin = {p: {p} for p in self.id}  # and those that possibly do
+        named = [*self.id, *(p for pair in self.sent for p in pair)]  # A linked one has no id if no site answered its preview.
+        self.person = {p: {p} for p in named}  # the identifiers that surely share an erasure
+        self.kin = {p: {p} for p in named}  # and those that possibly do
         self.origin = Earliest(self.may)  # the first moment at which anyone of the person may have been asked for
         self.follow_rows()
         for _ in range(4):  # the longest chain of links
             for (a, b), sent in self.sent.items():
-                if a not in self.id or b not in self.id:  # No site answered their preview, so no reply can be told to be about them.
-                    continue
                 self.kin[a] |= self.kin[b]
                 if self.may[a] < self.withdrawn[a, b] and sent < self.must[a]:  # Whoever sends a late link, only an approval erases its other end.
                     self.may.note(b, max(self.may[a], sent))
