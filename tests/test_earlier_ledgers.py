@@ -10,6 +10,7 @@ import shutil
 import sys
 import tempfile
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import federation
@@ -59,6 +60,16 @@ def test_the_members_go_on_without_the_hospitals_that_were_removed(net: Federati
     net.start("hub-1", *MEMBERS)
     (erasure,) = net.erase("site-1", ["site-1-1"])
     eventually(lambda: status(net, erasure)["state"] == "complete")
+
+
+def test_a_request_that_comes_while_the_trail_is_checked_halts_nothing(net: Federation) -> None:
+    net.start("hub-1", "site-1")
+    eventually(lambda: "site-2" in (net.call("site-1", "/v1/status").json()["trouble"] or ""))
+    with ThreadPoolExecutor(24) as pool:
+        asked = [pool.submit(net.erase, "site-1", [f"early-{number}"]) for number in range(24)]
+        net.start(*MEMBERS[1:])
+        for (erasure,) in (each.result() for each in asked):
+            assert status(net, erasure)["accepted_at"]
 
 
 def test_addenda_and_times_outlast_the_ledger_and_their_hospitals_disk(net: Federation) -> None:

@@ -66,7 +66,7 @@ impl DeedReader {
             if self.scope > TrailScope::Erasures {
                 self.note_withdrawals(event, line);
                 let draft = event.draft.as_deref().and_then(&position_of);
-                self.note_cancellation(event, draft, line);
+                self.note_cancellation(office, event, draft, line);
             }
         }
         TrailPage::Lines(lines)
@@ -92,11 +92,12 @@ impl DeedReader {
     }
 
     /// Whether a line that was written ahead of its call counts. A recovery log knows better what became of it.
-    fn heeds_unanswered(&self, event: &Event) -> bool {
+    /// The call of a line that this process has written is still waiting for the check to pass.
+    fn heeds_unanswered(&self, office: &Office, event: &Event) -> bool {
         match self.scope {
             TrailScope::Erasures => false,
             TrailScope::Restored => !event.is_logged,
-            TrailScope::WithoutLog => true,
+            TrailScope::WithoutLog => !event.is_logged || event.at.0 < office.opened_at.0,
         }
     }
 
@@ -115,7 +116,9 @@ impl DeedReader {
                 Some((true, erasures(&event.pseudonyms, true)))
             }
             Action::LinkedIdentifiersErased => Some((true, erasures(&event.pseudonyms, false))),
-            Action::ErasureRequested | Action::DraftApproved if self.heeds_unanswered(event) => {
+            Action::ErasureRequested | Action::DraftApproved
+                if self.heeds_unanswered(office, event) =>
+            {
                 let request = Request {
                     reference: event.reference.clone(),
                     requested_by: event.who.clone()?,
@@ -162,6 +165,7 @@ impl DeedReader {
 
     fn note_cancellation(
         &mut self,
+        office: &Office,
         event: &Event,
         draft: Option<Position>,
         line: impl Fn(bool, Vec<Deed>) -> TrailLine,
@@ -170,7 +174,7 @@ impl DeedReader {
             return;
         };
         match (event.action, &event.link_call) {
-            (Action::DraftCancelled, Some(call)) if self.heeds_unanswered(event) => {
+            (Action::DraftCancelled, Some(call)) if self.heeds_unanswered(office, event) => {
                 let cancellation = |&[one, other]: &[Identifier; 2]| Deed::Cancellation {
                     ends: [one.pseudonym, other.pseudonym],
                     draft,

@@ -81,6 +81,7 @@ pub struct Office {
     mark: watch::Receiver<TrailMark>,
     /// Whether every copy could be opened at the start.
     was_opened: bool,
+    opened_at: tamsin_client::shapes::Timestamp,
 }
 
 /// What became of a request to erase.
@@ -122,6 +123,7 @@ impl Office {
             chronicle,
             mark,
             was_opened,
+            opened_at: tamsin_client::shapes::Timestamp::now(),
         })
     }
 
