@@ -1,13 +1,13 @@
 //! Answers to sites' queries. The rules hand a query over only after a ledger write that followed
 //! it.
 
+use tamsin_hub_rules::Hub;
 use tamsin_ledger::{Error as LedgerError, Ledger};
 use tamsin_node::clock;
-use tamsin_protocol::hub::Hub;
 use tamsin_protocol::{
-    Answer, CallId, Digest, Entry, Event, LogIndex, Millis, Query, Reply, SiteId, State,
-    encoded_bytes,
+    Answer, CallId, Digest, Entry, Event, LogIndex, Millis, Query, Reply, SiteId, encoded_bytes,
 };
+use tamsin_state::State;
 
 use crate::changeover::Reports;
 use crate::tally::Tally;

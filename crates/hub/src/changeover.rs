@@ -5,7 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use tamsin_protocol::{Millis, Progress, SiteId, State};
+use tamsin_protocol::{Millis, Progress, SiteId};
+use tamsin_state::State;
 
 use crate::samples::Samples;
 

@@ -3,10 +3,10 @@
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
+use tamsin_hub_rules::Hub;
 use tamsin_ledger::Ledger;
 use tamsin_node::clock;
 use tamsin_protocol::LogIndex;
-use tamsin_protocol::hub::Hub;
 use tamsin_protocol::overview::{Backlog, Keepers};
 
 use crate::freshness::Freshness;

@@ -1,7 +1,7 @@
 //! All that the other tasks and threads send to the driver, over one bounded channel.
 
 use ed25519_dalek::VerifyingKey;
-use tamsin_protocol::hub::{Hub, LinkId};
+use tamsin_hub_rules::{Hub, LinkId};
 use tamsin_protocol::{Call, CallId, Entry, LogIndex, Query, Reply, ToHub, ToSite};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 

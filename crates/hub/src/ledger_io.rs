@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tamsin_hub_rules::Write;
 use tamsin_ledger::{Dialect, Error, Ledger, Outcome, Settings, WitnessFile};
 use tamsin_node::clock;
-use tamsin_protocol::hub::Write;
 use tamsin_protocol::{Entry, Event, LogIndex};
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;

@@ -1,4 +1,4 @@
-//! The hub daemon: thin I/O around [`tamsin_protocol::hub`].
+//! The hub daemon: thin I/O around [`tamsin_hub_rules`].
 //!
 //! One thread, the `driver`, owns the rules. Around it, `links` checks what sites send, `ledger_io`
 //! reads and writes the ledger, `prover` makes proofs and `database` saves
@@ -30,9 +30,9 @@ pub use error::Error;
 use health::Bulletin;
 pub use health::Health;
 use input::{INPUTS_MAX, Input};
+use tamsin_hub_rules as rules;
 use tamsin_node::HubConfig;
 use tamsin_node::link::Listener;
-use tamsin_protocol::hub as rules;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 

@@ -7,11 +7,12 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use ed25519_dalek::VerifyingKey;
+use tamsin_hub_rules as rules;
+use tamsin_hub_rules::LinkId;
 use tamsin_node::Trust;
 use tamsin_node::crowd::{Crowd, Place};
 use tamsin_node::link::{FrameReader, FrameWriter, Listener};
 use tamsin_node::wire::{self, Inbox};
-use tamsin_protocol::hub::{self as rules, LinkId};
 use tamsin_protocol::{SiteId, ToHub, encoded_bytes};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::timeout;

@@ -3,8 +3,9 @@
 
 use std::collections::{HashMap, VecDeque};
 
-use tamsin_protocol::hub::{LinkId, Output};
-use tamsin_protocol::{Millis, State, ToSite, encoded_bytes};
+use tamsin_hub_rules::{LinkId, Output};
+use tamsin_protocol::{Millis, ToSite, encoded_bytes};
+use tamsin_state::State;
 use tokio::sync::mpsc;
 
 use crate::answers::Question;

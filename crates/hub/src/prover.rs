@@ -5,9 +5,9 @@ use std::io;
 use std::sync::{Arc, mpsc};
 
 use ed25519_dalek::SigningKey;
+use tamsin_hub_rules::Hub;
 use tamsin_ledger::Ledger;
 use tamsin_proof::{ProofTask, Prover};
-use tamsin_protocol::hub::Hub;
 use tamsin_protocol::{Answer, Entry, LogIndex, Millis, Reply, SiteId, Wanted};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 

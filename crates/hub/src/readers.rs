@@ -5,8 +5,9 @@
 
 use std::sync::Arc;
 
-use tamsin_protocol::hub::LinkId;
-use tamsin_protocol::{Reply, State};
+use tamsin_hub_rules::LinkId;
+use tamsin_protocol::Reply;
+use tamsin_state::State;
 use tokio::sync::{Semaphore, mpsc};
 
 use crate::answers::Question;

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use tamsin_protocol::sealing::{Sample, Sampling};
-use tamsin_protocol::{Answer, Millis, SiteId, State};
+use tamsin_protocol::{Answer, Millis, SiteId};
+use tamsin_state::State;
 
 /// A sample is asked for, and then kept, for this long.
 const KEPT_MS: Millis = 10_000;
@@ -21,7 +22,7 @@ impl Samples {
         sampling: &Sampling,
     ) -> Answer {
         self.0.retain(|&site, (wanted_at, sample)| {
-            sample.take_if(|sample| !sample.stamp.is_clean(state, site));
+            sample.take_if(|sample| !state.is_clean_sample(site, &sample.stamp));
             now < *wanted_at + KEPT_MS && state.belongs(site)
         });
         let waiting = self
@@ -38,9 +39,9 @@ impl Samples {
                 let (_, sample) = self.0.entry(site).or_insert((now, None));
                 Answer::Sample(sample.clone())
             }
-            Sampling::AreClean(stamps) => {
-                Answer::Whether((stamps.iter()).all(|(site, stamp)| stamp.is_clean(state, *site)))
-            }
+            Sampling::AreClean(stamps) => Answer::Whether(
+                (stamps.iter()).all(|(site, stamp)| state.is_clean_sample(*site, stamp)),
+            ),
         }
     }
 }

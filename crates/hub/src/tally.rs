@@ -2,7 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-use tamsin_protocol::overview::{Counts, Network, Overview};
+use tamsin_hub_rules::{Counts, Overview};
+use tamsin_protocol::overview::Network;
 
 /// Up to this many erasures are counted afresh for each question.
 const FEW_ERASURES: u64 = 2_000;

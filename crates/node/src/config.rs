@@ -306,9 +306,9 @@ pub struct HubConfig {
     /// The same at every hub.
     pub receipt_key: ReceiptKey,
     /// How much one site may add to the ledger.
-    pub allowance: tamsin_protocol::hub::Allowance,
+    pub allowance: tamsin_protocol::Allowance,
     /// What the operator has chosen about losses of the ledger.
-    pub precautions: tamsin_protocol::hub::Precautions,
+    pub precautions: tamsin_protocol::Precautions,
     /// What the federation learns until the ledger says otherwise.
     pub plan: TrainingPlan,
     /// Where it keeps the ledger.
@@ -400,7 +400,7 @@ impl HubConfig {
                 settings.site_quota_mib,
                 settings.site_reserve_mib,
             ),
-            precautions: tamsin_protocol::hub::Precautions {
+            precautions: tamsin_protocol::Precautions {
                 waits_for_all_sites: settings.wait_for_all_sites,
                 fail_together: settings.fail_together,
                 may_have_run_before: true,

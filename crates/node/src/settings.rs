@@ -13,8 +13,7 @@ use serde::Deserialize;
 use serde::de::IgnoredAny;
 use tamsin_ledger::Backend;
 use tamsin_protocol::governance::LEASES_MS;
-use tamsin_protocol::hub::Allowance;
-use tamsin_protocol::{Keep, Layout};
+use tamsin_protocol::{Allowance, Keep, Layout};
 
 use crate::access::Role;
 use crate::error::require;

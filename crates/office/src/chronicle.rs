@@ -7,9 +7,9 @@
 use std::collections::BTreeMap;
 
 use tamsin_client::shapes::{Action, Event, Timestamp};
-use tamsin_protocol::site::OpenedTrail;
 use tamsin_protocol::trail::{TrailItem, TrailMark};
 use tamsin_protocol::{Pseudonym, SiteId, Tag};
+use tamsin_site_rules::OpenedTrail;
 use tamsin_tables::{Map, Scratch, Set};
 use tokio::sync::watch;
 

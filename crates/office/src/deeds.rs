@@ -4,9 +4,9 @@ use std::collections::HashMap;
 
 use itertools::Itertools;
 use tamsin_client::shapes::{Action, Event, Request};
-use tamsin_protocol::site::{OpenedTrail, TrailPage, TrailScope};
 use tamsin_protocol::trail_check::{Deed, TrailLine};
 use tamsin_protocol::{Identifier, Position, Pseudonym, Tag};
+use tamsin_site_rules::{OpenedTrail, TrailPage, TrailScope};
 
 use crate::database::Span;
 use crate::{Office, Patients, lock};

@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 use std::error::Error;
 use std::sync::Arc;
 
-use tamsin_protocol::{Attestation, Entry, Event, Fact, Header, LogIndex, SiteId, State};
+use tamsin_protocol::{Attestation, Entry, Event, Fact, Header, LogIndex, SiteId};
+use tamsin_state::State;
 use tamsin_transparency::{Hash, Tree};
 
 /// Opened entries are kept until they name this many patients in all: some tens of megabytes.

@@ -4,8 +4,7 @@
 
 use ed25519_dalek::VerifyingKey;
 use tamsin_founding::Trust;
-use tamsin_protocol::hub::RosterSnapshot;
-use tamsin_protocol::{Header, SiteId};
+use tamsin_protocol::{Header, RosterSnapshot, SiteId};
 use tamsin_transparency::{NoteKey, signed_note, tlog_proof};
 
 /// Go's `note` package refuses a note with more.

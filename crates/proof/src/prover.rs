@@ -4,8 +4,8 @@
 //! hashing and signing, on any thread, from the archive and a [`RosterSnapshot`].
 
 use ed25519_dalek::SigningKey;
-use tamsin_protocol::hub::RosterSnapshot;
-use tamsin_protocol::{Answer, LogIndex, SiteId, State, Wanted};
+use tamsin_protocol::{Answer, LogIndex, RosterSnapshot, SiteId, Wanted};
+use tamsin_state::State;
 
 use crate::archive::{Archive, Source, Stub, Unprovable};
 use crate::audit::UnsignedExtract;

@@ -3,12 +3,13 @@
 use ed25519_dalek::SigningKey;
 use serde_json::Value;
 use tamsin_founding::Trust;
-use tamsin_protocol::hub::{RosterSnapshot, SiteRoster};
 use tamsin_protocol::{
     Attestation, Attested, Claim, Commitment, Departure, Digest, Entry, ErasureRequest, Event,
     Genesis, Layout, Manifest, ModelSpec, Pseudonym, Publication, Retirement, RosterSignature,
-    ShardHead, SignedHead, Signer, SiteId, SlotChange, State, TrainingPlan, Wanted, Work,
+    RosterSnapshot, ShardHead, SignedHead, Signer, SiteId, SiteRoster, SlotChange, TrainingPlan,
+    Wanted, Work,
 };
+use tamsin_state::State;
 
 use crate::{Certificate, Content, Evidence, Explanation, Invalid, ProofTask, Prover, Signed};
 

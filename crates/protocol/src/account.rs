@@ -17,7 +17,7 @@ pub struct Account {
     pub ending: Option<(CompletionTimes, Finding)>,
     /// The steps that it had taken, if it was open.
     pub steps: Steps,
-    /// See [`State::serve_while_retraining_ms`](crate::State::serve_while_retraining_ms).
+    /// See `State::serve_while_retraining_ms` in `tamsin-state`.
     pub serve_while_retraining_ms: Option<Millis>,
 }
 
@@ -26,7 +26,7 @@ type Rank = (bool, Era, bool, (u32, bool, bool));
 
 impl Account {
     /// What a receipt for the request alone shows.
-    pub(crate) fn of_request(request: ErasureRequest, origin: Option<Origin>) -> Self {
+    pub fn of_request(request: ErasureRequest, origin: Option<Origin>) -> Self {
         let era = Era {
             epoch: request.position.epoch,
             number: 0,
@@ -43,20 +43,20 @@ impl Account {
     }
 
     /// Whether it says no more than a receipt for the request does.
-    pub(crate) fn is_bare(&self) -> bool {
+    pub fn is_bare(&self) -> bool {
         !self.era.is_known() && self.ending.is_none() && self.steps.is_empty()
     }
 
     /// Of two accounts of one erasure, the one with the greater rank stands. A request that no era has
     /// stood by gives way to any that one has, since the ledger may have lacked a reported one.
-    pub(crate) fn rank(&self) -> Rank {
+    pub fn rank(&self) -> Rank {
         self.era.rank(self.ending.is_some(), self.steps)
     }
 }
 
 impl Era {
     /// See [`Account::rank`].
-    pub(crate) fn rank(self, is_complete: bool, steps: Steps) -> Rank {
+    pub fn rank(self, is_complete: bool, steps: Steps) -> Rank {
         (
             self.is_known() || is_complete,
             self,

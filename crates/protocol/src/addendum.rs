@@ -74,7 +74,7 @@ pub enum CompletionDetail {
 
 impl CompletionDetail {
     /// The erasure that it speaks of, unless it speaks of many.
-    pub(crate) fn erasure(&self) -> Option<Pseudonym> {
+    pub fn erasure(&self) -> Option<Pseudonym> {
         match *self {
             Self::Addendum(holding, ..) => Some(holding.erasure),
             Self::Purged { identifier, .. } => Some(identifier),

@@ -69,7 +69,8 @@ pub enum Succession {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Application {
     name: Option<HospitalName>,
-    pub(crate) ticket: [u8; 32],
+    /// The public half of the ticket that signed it.
+    pub ticket: [u8; 32],
     signature: Signature,
     /// The applicant's word that no site has run with its key, and so that it holds nobody.
     pub has_never_run: bool,
@@ -92,17 +93,19 @@ impl Application {
 pub struct Admission {
     /// What it calls itself.
     pub name: Option<HospitalName>,
+    /// The public half of the ticket that it used.
     #[serde(with = "hex")]
-    pub(crate) ticket: [u8; 32],
+    pub ticket: [u8; 32],
+    /// The newcomer's identity.
     #[serde(with = "hex")]
-    pub(crate) key: [u8; 32],
+    pub key: [u8; 32],
     #[serde(with = "tamsin_transparency::signature")]
     signature: Signature,
 }
 
 impl Admission {
     /// The newcomer's key, provided that the ticket signed it.
-    pub(crate) fn signed_key(&self, origin: &str) -> Option<VerifyingKey> {
+    pub fn signed_key(&self, origin: &str) -> Option<VerifyingKey> {
         let ticket = VerifyingKey::from_bytes(&self.ticket).ok()?;
         let statement = statement(origin, &self.key, &self.name);
         ticket.verify_strict(&statement, &self.signature).ok()?;
@@ -158,6 +161,3 @@ pub enum Denial {
 fn statement(origin: &str, key: &[u8; 32], name: &Option<HospitalName>) -> Vec<u8> {
     encode(&("tamsin application 1", origin, key, name))
 }
-
-#[cfg(test)]
-mod tests;

@@ -19,22 +19,22 @@ pub struct Traits(pub [Option<Tag>; 5]);
 
 impl Traits {
     /// The place of the year of birth.
-    pub(crate) const YEAR: usize = 1;
+    pub const YEAR: usize = 1;
 
     /// Stands for a trait on which two versions of `chart` differ. It agrees with no other chart's.
-    pub(crate) fn disputed(chart: Pseudonym) -> Tag {
+    pub fn disputed(chart: Pseudonym) -> Tag {
         Tag(std::array::from_fn(|at| chart.0[at]))
     }
 
     /// Whether both charts state some trait, and state it differently.
-    pub(crate) fn contradict(self, other: Self) -> bool {
+    pub fn contradict(self, other: Self) -> bool {
         let mut both = std::iter::zip(self.0, other.0).filter_map(|(one, other)| one.zip(other));
         both.any(|(one, other)| one != other)
     }
 
     /// The same, unless the two may be one date in two spellings. A text that a site cannot read as a date
     /// takes the place of the year, so only dates with more than a year are sure to be comparable.
-    pub(crate) fn surely_differ(mut self, other: Self) -> bool {
+    pub fn surely_differ(mut self, other: Self) -> bool {
         let is_readable = |Self([_, _, month, day, _]): Self| month.or(day).is_some();
         if !is_readable(self) || !is_readable(other) {
             self.0[Self::YEAR] = None;
@@ -43,18 +43,18 @@ impl Traits {
     }
 
     /// Whether the chart states at least a year of birth.
-    pub(crate) fn has_birth_date(self) -> bool {
+    pub fn has_birth_date(self) -> bool {
         let [_sex, year, ..] = self.0;
         year.is_some()
     }
 
     /// Whether both charts state at least a year of birth, and nothing that they state differs.
-    pub(crate) fn agree_on_birth(self, other: Self) -> bool {
+    pub fn agree_on_birth(self, other: Self) -> bool {
         self.has_birth_date() && other.has_birth_date() && !self.contradict(other)
     }
 
     /// One bit for each trait that the chart states.
-    pub(crate) fn stated(self) -> u8 {
+    pub fn stated(self) -> u8 {
         let bits = self.0.iter().map(|tag| u8::from(tag.is_some()));
         bits.fold(0, |all, bit| all << 1 | bit)
     }
@@ -76,7 +76,7 @@ pub enum Relation {
 
 impl Relation {
     /// The one of the two by which an erasure gets less far.
-    pub(crate) fn weaker(self, other: Self) -> Self {
+    pub fn weaker(self, other: Self) -> Self {
         self.max(other)
     }
 }
@@ -117,12 +117,12 @@ impl Assertion {
     }
 
     /// See [`Self::assume_time`].
-    pub(crate) fn has_assumed_time(&self) -> bool {
+    pub fn has_assumed_time(&self) -> bool {
         self.others.last() == Some(&self.chart)
     }
 
     /// How many numbers and merges it has, former ones included.
-    pub(crate) fn numbers_and_merges(&self) -> usize {
+    pub fn numbers_and_merges(&self) -> usize {
         self.others.len() - usize::from(self.has_assumed_time())
     }
 }

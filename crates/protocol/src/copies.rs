@@ -50,11 +50,12 @@ pub struct Reach {
 
 impl Reach {
     /// How many changes of all kinds lie before it.
-    pub(crate) fn changes(self) -> usize {
+    pub fn changes(self) -> usize {
         self.links + self.requests + self.completions
     }
 
-    pub(crate) fn covers(self, other: Self) -> bool {
+    /// Whether this reaches at least as far as `other` in every list.
+    pub fn covers(self, other: Self) -> bool {
         self.links >= other.links
             && self.requests >= other.requests
             && self.completions >= other.completions

@@ -5,7 +5,8 @@ use serde::Serialize;
 /// A receipt or a fact fits in this, so that a storm's thousands need one allocation each.
 const USUAL_BYTES: usize = 96;
 
-pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
+/// The bytes that stand for `value` in a hash or under a signature.
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_extend(value, Vec::with_capacity(USUAL_BYTES))
         .expect("protocol types have no sequence of unknown length")
 }

@@ -181,7 +181,7 @@ fn digest(value: &impl Serialize) -> Digest {
     Digest::of("tamsin event 1", &[&encode(value)])
 }
 
-/// One change to the [`State`](crate::State).
+/// One change to the `State` in `tamsin-state`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum Event {
@@ -414,7 +414,7 @@ pub struct Incarnation {
 
 impl Incarnation {
     /// Stands for any process of `site` to which lost entries may have granted a lease.
-    pub(crate) fn unknown(site: SiteId) -> Self {
+    pub fn unknown(site: SiteId) -> Self {
         Self {
             site,
             run: u64::MAX,

@@ -18,17 +18,19 @@ pub struct Era {
 }
 
 impl Era {
-    pub(crate) fn is_known(self) -> bool {
+    /// Whether an era had begun.
+    pub fn is_known(self) -> bool {
         self.number > 0
     }
 }
 
 /// The last era of a ledger.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(crate) struct LastEra {
-    pub(crate) era: Era,
+pub struct LastEra {
+    /// Which one it is.
+    pub era: Era,
     /// Its first entry.
-    pub(crate) began_at: LogIndex,
+    pub began_at: LogIndex,
     /// Its last entry so far. The entries from a survey or a halt until the next era belong to none.
-    pub(crate) through: LogIndex,
+    pub through: LogIndex,
 }

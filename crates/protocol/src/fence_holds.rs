@@ -14,14 +14,15 @@ pub struct FenceHolds {
 
 impl FenceHolds {
     /// What this and `other` show together.
-    pub(crate) fn join(self, other: Self) -> Self {
+    pub fn join(self, other: Self) -> Self {
         Self {
             began_in: self.began_in.max(other.began_in),
             ended_in: self.ended_in.max(other.ended_in),
         }
     }
 
-    pub(crate) fn is_unfinished(self) -> bool {
+    /// Whether the last hold has begun and not ended.
+    pub fn is_unfinished(self) -> bool {
         self.began_in > self.ended_in
     }
 }

@@ -76,7 +76,7 @@ pub struct ListMark {
 
 impl ListMark {
     /// The mark of every [question](LinkState::Questioned), which belongs to no sender's list.
-    pub(crate) const QUESTION: Self = Self {
+    pub const QUESTION: Self = Self {
         hash: *b"ask?",
         late: false,
     };
@@ -96,7 +96,7 @@ impl ListMark {
     }
 
     /// The hash under which `hospital` sends this list once another hospital's feed has withdrawn it.
-    pub(crate) fn hash_for(self, hospital: SiteId) -> [u8; 4] {
+    pub fn hash_for(self, hospital: SiteId) -> [u8; 4] {
         let parts = [&self.hash[..], &hospital.0.to_be_bytes()];
         let Digest([a, b, c, d, ..]) = Digest::of("tamsin hospital's list 1", &parts);
         [a, b, c, d]
@@ -152,7 +152,7 @@ impl PatientLink {
     }
 
     /// Its end `pseudonym`, with the system of that.
-    pub(crate) fn identifier(&self, pseudonym: Pseudonym) -> Identifier {
+    pub fn identifier(&self, pseudonym: Pseudonym) -> Identifier {
         let system = self.systems[usize::from(self.ends[1] == pseudonym)];
         Identifier { pseudonym, system }
     }
@@ -295,7 +295,7 @@ impl LinkChange {
     }
 
     /// How many links it names. A list that is too short to have one counts as one.
-    pub(crate) fn links(&self) -> usize {
+    pub fn links(&self) -> usize {
         match &self.action {
             LinkAction::Add(lists)
             | LinkAction::AddForErasure(lists)
@@ -314,7 +314,7 @@ impl LinkChange {
     }
 
     /// The identifiers that it names.
-    pub(crate) fn pseudonyms(&self) -> Vec<Pseudonym> {
+    pub fn pseudonyms(&self) -> Vec<Pseudonym> {
         match &self.action {
             LinkAction::Add(lists)
             | LinkAction::AddForErasure(lists)

@@ -14,6 +14,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Author, Digest, Identifier, LinkState, Position, Tag};
 
+/// One entry has about this many pairs of long requests. The leader does nothing else meanwhile.
+pub const STEP_PAIRS: usize = 10_000;
+
 /// All that the ledger needs to write the pairs of a request that it has accepted.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LongRequest {
@@ -57,7 +60,7 @@ pub struct RowCopy {
 
 impl LongTerms {
     /// The copy of `identifier` in the row at `row`.
-    pub(crate) fn copy_of(&self, row: Position, identifier: Identifier) -> RowCopy {
+    pub fn copy_of(&self, row: Position, identifier: Identifier) -> RowCopy {
         RowCopy {
             row,
             identifier,
@@ -73,7 +76,7 @@ impl LongTerms {
 
 impl LongRequest {
     /// The parts of requests that `copies` are of. One page has all the copies of a row.
-    pub(crate) fn from_copies(copies: Vec<RowCopy>) -> Vec<Self> {
+    pub fn from_copies(copies: Vec<RowCopy>) -> Vec<Self> {
         let distinct = copies
             .into_iter()
             .sorted_by_key(|it| (it.last, it.row, it.identifier));

@@ -28,7 +28,7 @@ impl MemberReport {
     }
 
     /// Whether an honest site could state it.
-    pub(crate) fn is_possible(&self) -> bool {
+    pub fn is_possible(&self) -> bool {
         self.slices > 0
             && self.members_due.checked_mul(self.slices).is_some()
             && self.slices_lacking <= self.slices_due()

@@ -22,6 +22,9 @@ use crate::{
 /// Matches a reply to its call.
 pub type CallId = u64;
 
+/// The most patients, or links, in one call.
+pub const CALL_PATIENTS_MAX: usize = 50_000;
+
 /// The most runs that one [`ToHub::Ended`] names.
 pub const ENDED_RUNS_MAX: usize = 16;
 
@@ -139,10 +142,10 @@ pub struct Hello {
     /// Whether it has records of patients whom it does not remember enrolling, as when only its
     /// mirror is current. Its head then says nothing of whom it holds.
     pub has_unnoted_records: bool,
-    /// See [`Memory::witnessed`](crate::site::Memory). It can show a rollback even if the site's disk went
+    /// See `Memory::witnessed` in `tamsin-site-rules`. It can show a rollback even if the site's disk went
     /// back too.
     pub witnessed: Option<SignedHead>,
-    /// See [`Memory::may_have_forgotten`](crate::site::Memory).
+    /// See `Memory::may_have_forgotten` in `tamsin-site-rules`.
     pub may_have_forgotten: bool,
     /// The roster that it expects, from what its last session told it or else from its disk.
     pub roster: RosterSummary,
@@ -175,29 +178,22 @@ impl AddedLogs {
         let news = configuration.filter(|it| !self.configurations.contains(it));
         self.configurations.extend(news);
     }
-
-    /// Whether one of them may have something that this ledger lacks.
-    pub(crate) fn may_exceed(&self, state: &crate::State) -> bool {
-        let is_contained =
-            |head: &Option<SignedHead>| head.is_some_and(|it| state.contains(&it.head));
-        !self.heads.iter().all(is_contained)
-    }
 }
 
 impl Hello {
     /// Whether the site has a head, and nothing off its disk shows that this is its latest.
-    pub(crate) fn is_unwitnessed(&self) -> bool {
+    pub fn is_unwitnessed(&self) -> bool {
         self.head.is_some() && self.witnessed.is_none()
     }
 
     /// Every head that it shows.
-    pub(crate) fn heads(&self) -> impl Iterator<Item = &SignedHead> {
+    pub fn heads(&self) -> impl Iterator<Item = &SignedHead> {
         let added = self.added.heads.iter().flatten();
         self.head.iter().chain(&self.witnessed).chain(added)
     }
 
     /// Every configuration that it shows.
-    pub(crate) fn configurations(&self) -> impl Iterator<Item = &Arc<SignedConfiguration>> {
+    pub fn configurations(&self) -> impl Iterator<Item = &Arc<SignedConfiguration>> {
         self.configuration.iter().chain(&self.added.configurations)
     }
 
@@ -274,6 +270,52 @@ pub enum Call {
     CheckTrail(Vec<TrailLine>),
 }
 
+impl Call {
+    /// Erases these persons, with all the identifiers that the ledger has linked to them.
+    pub fn erase(pseudonyms: impl IntoIterator<Item = Pseudonym>) -> Self {
+        Self::Erase(pseudonyms.into_iter().map(ErasureOrder::from).collect())
+    }
+
+    /// How many patients or links it names, which [`CALL_PATIENTS_MAX`] limits.
+    pub fn pseudonyms(&self) -> usize {
+        match self {
+            Self::Erase(orders) => orders.iter().map(ErasureOrder::identifiers).sum(),
+            Self::Enrol { pseudonyms, .. }
+            | Self::Unenrol { pseudonyms, .. }
+            | Self::RestoreRoster { pseudonyms, .. }
+            | Self::Query(
+                Query::Erasures { pseudonyms, .. }
+                | Query::Preview(pseudonyms)
+                | Query::PreviewApprovals(pseudonyms),
+            )
+            | Self::CheckLoad(pseudonyms)
+            | Self::Query(
+                Query::Holders(pseudonyms)
+                | Query::FormerHolders(pseudonyms)
+                | Query::Unclaimed(pseudonyms),
+            ) => pseudonyms.len(),
+            Self::CheckTrail(lines) => lines.iter().map(|line| line.deeds.len().max(1)).sum(),
+            Self::Query(Query::Withdrawn(pairs)) => 2 * pairs.len(),
+            Self::Link(change) => change.links(),
+            Self::Confirm(seals) | Self::RestoreSeals(seals) => seals.len(),
+            Self::RestoreRequests(requests) => requests.len(),
+            // Only opening them would tell. A keeper cannot split a batch, so no length is refused.
+            Self::RestoreCopies(copies) => copies.len(),
+            Self::Vouch { excused } => excused.len(),
+            Self::NoteRuns(news) => news.names().len(),
+            Self::Query(_)
+            | Self::Reconfigure(_)
+            | Self::ReconfigureIf(..)
+            | Self::MarkTrail(_)
+            | Self::Deposit(_)
+            | Self::Endorse(_)
+            | Self::Excuse(_)
+            | Self::NoteUnsearched
+            | Self::NoteUnknownLoss(_) => 0,
+        }
+    }
+}
+
 /// The outcome of a [`Call`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Reply {
@@ -323,7 +365,7 @@ impl Reply {
     }
 
     /// What a client hears of an identifier that is [held back](Self::HeldBack).
-    pub(crate) fn held_back() -> Self {
+    pub fn held_back() -> Self {
         let reason = "an identifier is linked to an erased one, and the hubs cannot tell yet whether \
                       that link was withdrawn; try again once every hospital is back or removed";
         Self::Unavailable(reason.into())

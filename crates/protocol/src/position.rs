@@ -24,7 +24,7 @@ pub struct Position {
 
 impl Position {
     /// The position that follows `self` in one history.
-    pub(crate) fn next(self, epoch: u32, wall_ms: u64) -> Self {
+    pub fn next(self, epoch: u32, wall_ms: u64) -> Self {
         Self {
             epoch: self.epoch.max(epoch),
             tick: (self.tick + 1).max(wall_ms * 1_000),
@@ -32,7 +32,7 @@ impl Position {
     }
 
     /// The least position that neither of the two is ahead of, in epoch or in tick.
-    pub(crate) fn join(self, other: Self) -> Self {
+    pub fn join(self, other: Self) -> Self {
         Self {
             epoch: self.epoch.max(other.epoch),
             tick: self.tick.max(other.tick),
@@ -55,7 +55,7 @@ impl Position {
     }
 
     /// Whether it is further ahead of `time_ms` than two sound clocks may differ.
-    pub(crate) fn is_ahead_of(self, time_ms: u64) -> bool {
+    pub fn is_ahead_of(self, time_ms: u64) -> bool {
         const CLOCK_SLACK_MS: u64 = 5 * 60 * 1_000;
         self.time_ms() > time_ms + CLOCK_SLACK_MS
     }

@@ -111,19 +111,19 @@ pub enum Query {
     Proof(Wanted),
     /// The runs that the asking site has on other machines.
     Runs,
-    /// See [`State::members_with_lost_spellings`](crate::State::members_with_lost_spellings).
+    /// See `State::members_with_lost_spellings` in `tamsin-state`.
     LostSpellings,
     /// Whether a link between each of these two identifiers would be skipped as withdrawn.
     Withdrawn(Vec<[Pseudonym; 2]>),
-    /// See [`State::chart_authors`](crate::State::chart_authors).
+    /// See `State::chart_authors` in `tamsin-state`.
     ChartAuthors(Position),
     /// The next page of [`Query::Drafts`], which begins with this draft.
     DraftsFrom(Position),
-    /// See [`State::former_erasers`](crate::State::former_erasers).
+    /// See `State::former_erasers` in `tamsin-state`.
     FormerErasers,
-    /// See [`State::former_holders`](crate::State::former_holders).
+    /// See `State::former_holders` in `tamsin-state`.
     FormerHolders(Vec<Pseudonym>),
-    /// See [`State::unclaimed`](crate::State::unclaimed).
+    /// See `State::unclaimed` in `tamsin-state`.
     Unclaimed(Vec<Pseudonym>),
 }
 

@@ -32,3 +32,21 @@ impl Quota {
         }
     }
 }
+
+/// How much each site may add to the ledger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Allowance {
+    /// The size of each [`Quota`].
+    pub daily_bytes: u64,
+    /// The size of the reserve.
+    pub reserve_bytes: u64,
+}
+
+impl Allowance {
+    /// A day's quota is about 1.6 million requests, or a million patients or links. The reserve lets
+    /// one site bring a national network's identifiers and standing requests, and its own patients.
+    pub const DEFAULT: Self = Self {
+        daily_bytes: 256 << 20,
+        reserve_bytes: 24 << 30,
+    };
+}

@@ -168,7 +168,7 @@ impl ReceiptKey {
     }
 
     /// The subject, if a hub accepted it, with the number that its sender has in `membership`.
-    pub(crate) fn redeem(&self, receipt: Receipt, membership: &Membership) -> Option<Subject> {
+    pub fn redeem(&self, receipt: Receipt, membership: &Membership) -> Option<Subject> {
         let differences = self
             .issue(receipt.subject, Some(receipt.sender))
             .tag

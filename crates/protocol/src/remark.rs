@@ -97,23 +97,23 @@ pub enum Remark {
 
 impl Remark {
     /// Ahead of every other in their order.
-    pub(crate) const LEAST: Self = Self::Repeated {
+    pub const LEAST: Self = Self::Repeated {
         list: [0; 4],
         site: SiteId(0),
     };
 
     /// Whether it goes into receipts and sealed copies. The others would be false in another ledger.
-    pub(crate) fn travels(self) -> bool {
+    pub fn travels(self) -> bool {
         !matches!(self, Self::Fresh { .. } | Self::FreshRetraction { .. })
     }
 
     /// Whether sites keep a receipt for it. They cannot read the others, which only sealed copies have.
-    pub(crate) fn has_receipt(self) -> bool {
+    pub fn has_receipt(self) -> bool {
         !matches!(self, Self::Drafted { .. } | Self::Unsourced { .. })
     }
 
     /// Whether a pair that has this remark need not keep `other`.
-    pub(crate) fn covers(self, other: Self) -> bool {
+    pub fn covers(self, other: Self) -> bool {
         use Remark::{Cancelled, FreshRetraction, Overruled, TakenBack, Unopposed};
         match (self, other) {
             (Cancelled { list, draft }, Cancelled { list: l, draft: d }) => list == l && draft >= d,

@@ -27,7 +27,7 @@ pub struct ErasureRequest {
 
 impl ErasureRequest {
     /// Whether `other` is this very request, and not one that another history took for the identifier.
-    pub(crate) fn is_same_as(&self, other: Self) -> bool {
+    pub fn is_same_as(&self, other: Self) -> bool {
         (self.accepted_ms, self.position) == (other.accepted_ms, other.position)
     }
 

@@ -16,29 +16,30 @@ use serde::{Deserialize, Serialize};
 use crate::{Pseudonym, RosterStatus, Seal};
 
 /// Digests are kept for this many buckets, which is 600 patients each on a roster of 2.5 million.
-pub(crate) const BUCKETS_MAX: usize = 4_096;
+pub const BUCKETS_MAX: usize = 4_096;
 /// A hello joins neighbouring buckets until each has about this many patients.
 const PATIENTS_PER_BUCKET: usize = 256;
 /// A small roster has buckets of four patients instead, until it has this many.
 const SMALL_BUCKETS_MAX: usize = 64;
 /// This keeps a hello within what a hub accepts from a site whose admission it has not read yet.
-pub(crate) const UNSURE_MAX: usize = 25_000;
+pub const UNSURE_MAX: usize = 25_000;
 
-pub(crate) type Listing = (Pseudonym, RosterStatus);
+/// One patient of a roster, with what the ledger says of them.
+pub type Listing = (Pseudonym, RosterStatus);
 
 /// Which of `count` buckets has `pseudonym`. The count is a power of two.
-pub(crate) fn bucket_of(Pseudonym([high, low, ..]): Pseudonym, count: usize) -> usize {
+pub fn bucket_of(Pseudonym([high, low, ..]): Pseudonym, count: usize) -> usize {
     (usize::from(u16::from_be_bytes([high, low])) * count) >> 16
 }
 
 /// The least pseudonym that belongs in one of `count` buckets.
-pub(crate) fn start_of(bucket: usize, count: usize) -> Pseudonym {
+pub fn start_of(bucket: usize, count: usize) -> Pseudonym {
     let prefix = (bucket << 16) / count;
     Pseudonym(((prefix as u128) << 112).to_be_bytes())
 }
 
 /// What one listing adds to the digest of its bucket.
-pub(crate) fn fingerprint((pseudonym, status): Listing) -> u64 {
+pub fn fingerprint((pseudonym, status): Listing) -> u64 {
     let held = match status {
         RosterStatus::Held(seal) => Some(seal),
         RosterStatus::Owed | RosterStatus::Purged | RosterStatus::Attested => None,
@@ -51,7 +52,7 @@ pub(crate) fn fingerprint((pseudonym, status): Listing) -> u64 {
 
 /// For each bucket, the exclusive or of its listings' fingerprints.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct RosterDigests(pub(crate) Vec<u64>);
+pub struct RosterDigests(pub Vec<u64>);
 
 impl Default for RosterDigests {
     fn default() -> Self {
@@ -61,13 +62,13 @@ impl Default for RosterDigests {
 
 impl RosterDigests {
     /// Adds a listing, or takes it out again.
-    pub(crate) fn toggle(&mut self, listing: Listing) {
+    pub fn toggle(&mut self, listing: Listing) {
         let bucket = bucket_of(listing.0, self.0.len());
         self.0[bucket] ^= fingerprint(listing);
     }
 
     /// The digests of the same roster in fewer buckets.
-    pub(crate) fn joined(&self, count: usize) -> Self {
+    pub fn joined(&self, count: usize) -> Self {
         let join = |digests: &[u64]| digests.iter().fold(0, |all, digest| all ^ digest);
         Self(self.0.chunks(self.0.len() / count).map(join).collect())
     }
@@ -78,7 +79,8 @@ impl RosterDigests {
 pub struct StaysDigest(u64);
 
 impl StaysDigest {
-    pub(crate) fn of(stay: Pseudonym) -> Self {
+    /// The digest of this one stay.
+    pub fn of(stay: Pseudonym) -> Self {
         Self(fingerprint((stay, RosterStatus::Attested)))
     }
 }
@@ -104,12 +106,12 @@ pub struct RosterSummary {
     digests: Vec<[u8; 8]>,
     /// The patients of the loads under way, which the ledger may or may not have taken. The welcome
     /// lists those that are on the roster. Otherwise, one large load would spoil every bucket.
-    pub(crate) unsure: Vec<Pseudonym>,
+    pub unsure: Vec<Pseudonym>,
 }
 
 impl RosterSummary {
     /// Summarizes a roster of so many `patients`.
-    pub(crate) fn new(digests: &RosterDigests, patients: usize, unsure: Vec<Pseudonym>) -> Self {
+    pub fn new(digests: &RosterDigests, patients: usize, unsure: Vec<Pseudonym>) -> Self {
         let small = patients.div_ceil(4).min(SMALL_BUCKETS_MAX);
         let count = small.max(patients / PATIENTS_PER_BUCKET).min(BUCKETS_MAX);
         let RosterDigests(digests) = digests.joined(count.next_power_of_two());
@@ -120,7 +122,7 @@ impl RosterSummary {
     }
 
     /// Nothing if there are none, or if no honest site would have sent so many.
-    pub(crate) fn digests(&self) -> Option<RosterDigests> {
+    pub fn digests(&self) -> Option<RosterDigests> {
         let digests = self.digests.iter().copied().map(u64::from_le_bytes);
         let is_possible = digests.len().is_power_of_two() && digests.len() <= BUCKETS_MAX;
         is_possible.then(|| RosterDigests(digests.collect()))
@@ -128,13 +130,13 @@ impl RosterSummary {
 
     /// Whether the site must fill in `pseudonym` itself, unless the welcome lists it as owed.
     /// The `unsure` patients must be in order.
-    pub(crate) fn is_omitted(&self, omitted: &OmittedBuckets, pseudonym: Pseudonym) -> bool {
+    pub fn is_omitted(&self, omitted: &OmittedBuckets, pseudonym: Pseudonym) -> bool {
         omitted.has(bucket_of(pseudonym, self.digests.len()))
             && self.unsure.binary_search(&pseudonym).is_err()
     }
 
     /// Whether every bucket was as expected.
-    pub(crate) fn is_confirmed_by(&self, omitted: &OmittedBuckets) -> bool {
+    pub fn is_confirmed_by(&self, omitted: &OmittedBuckets) -> bool {
         (0..self.digests.len().max(1)).all(|bucket| omitted.has(bucket))
     }
 }
@@ -144,11 +146,13 @@ impl RosterSummary {
 pub struct OmittedBuckets(Vec<u8>);
 
 impl OmittedBuckets {
-    pub(crate) fn all(count: usize) -> Self {
+    /// All of `count` buckets.
+    pub fn all(count: usize) -> Self {
         Self(vec![u8::MAX; count.div_ceil(8)])
     }
 
-    pub(crate) fn remove(&mut self, bucket: usize) {
+    /// Takes `bucket` out of those that are omitted.
+    pub fn remove(&mut self, bucket: usize) {
         if let Some(bits) = self.0.get_mut(bucket / 8) {
             *bits &= !(1 << (bucket % 8));
         }

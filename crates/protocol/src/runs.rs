@@ -26,7 +26,7 @@ impl RunNews {
     }
 
     /// The part that would change `known`, or why it is refused.
-    pub(crate) fn beyond(mut self, known: &BTreeSet<String>) -> Result<Self, &'static str> {
+    pub fn beyond(mut self, known: &BTreeSet<String>) -> Result<Self, &'static str> {
         let is_too_long = |name: &String| name.len() > NAME_BYTES_MAX;
         if self.names().len() > RUNS_MAX || self.names().iter().any(is_too_long) {
             return Err("the runs are too many, or their names too long");
@@ -43,7 +43,8 @@ impl RunNews {
         Ok(self)
     }
 
-    pub(crate) fn apply(&self, known: &mut BTreeSet<String>) {
+    /// Brings the names of the `known` runs up to date.
+    pub fn apply(&self, known: &mut BTreeSet<String>) {
         match self {
             Self::Begun(names) => known.extend(names.iter().cloned()),
             Self::Gone(names) => names.iter().for_each(|name| _ = known.remove(name)),

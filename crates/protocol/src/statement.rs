@@ -195,7 +195,8 @@ impl Work {
         }
     }
 
-    pub(crate) fn abridge(&mut self) {
+    /// Replaces the details by their digest.
+    pub fn abridge(&mut self) {
         *self = Self::Abridged(self.digest());
     }
 }

@@ -39,7 +39,7 @@ pub struct ErasureStatus {
     pub unknown: Vec<SiteId>,
     /// When it was accepted.
     pub accepted_ms: u64,
-    /// See [`State::serve_while_retraining_ms`](crate::State::serve_while_retraining_ms).
+    /// See `State::serve_while_retraining_ms` in `tamsin-state`.
     pub serve_while_retraining_ms: Option<u64>,
     /// When it was fenced.
     pub fenced_ms: Option<u64>,

@@ -80,7 +80,7 @@ impl ErasureOrder {
     }
 
     /// The holder and the id of each alias.
-    pub(crate) fn aliases(&self) -> impl Iterator<Item = (SiteId, Pseudonym)> {
+    pub fn aliases(&self) -> impl Iterator<Item = (SiteId, Pseudonym)> {
         let listed = self.reviewed.iter().filter(|_| self.pseudonym.is_stay());
         listed.flatten().map(|alias| {
             let bits = u128::from_le_bytes(alias.0);

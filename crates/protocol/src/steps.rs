@@ -45,12 +45,13 @@ impl FromIterator<Pseudonym> for PersonMark {
 }
 
 impl Steps {
-    pub(crate) fn is_empty(self) -> bool {
+    /// Whether it has the time of neither step.
+    pub fn is_empty(self) -> bool {
         self.fenced_ms.is_none() && self.purged_ms.is_none()
     }
 
     /// Orders the steps of one erasure in one era. A person only grows, and is then fenced anew.
-    pub(crate) fn progress(self) -> (u32, bool, bool) {
+    pub fn progress(self) -> (u32, bool, bool) {
         (
             self.person.others,
             self.purged_ms.is_some(),

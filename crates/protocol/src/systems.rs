@@ -78,7 +78,8 @@ impl Declaration {
         }
     }
 
-    pub(crate) fn is_by_use(&self) -> bool {
+    /// Whether it merely says that a built-in system is in use, in its default form.
+    pub fn is_by_use(&self) -> bool {
         is_built_in(&self.name) && self.meaning == Meaning::System(Form::default())
     }
 
@@ -102,11 +103,13 @@ impl Declarations {
         self.0.iter().map(|(declaration, &by)| (declaration, by))
     }
 
-    pub(crate) fn count(&self) -> usize {
+    /// How many declarations there are.
+    pub fn count(&self) -> usize {
         self.0.len()
     }
 
-    pub(crate) fn contains(&self, declaration: &Declaration) -> bool {
+    /// Whether this very declaration has been made.
+    pub fn contains(&self, declaration: &Declaration) -> bool {
         self.0.contains_key(declaration)
     }
 
@@ -136,7 +139,7 @@ impl Declarations {
     }
 
     /// Whether the system with this tag began unconfirmed, and has been declared to name a person.
-    pub(crate) fn is_confirmed(&self, system: Tag) -> bool {
+    pub fn is_confirmed(&self, system: Tag) -> bool {
         let mut all = self.0.keys();
         all.any(|known| {
             known.meaning == Meaning::Unconfirmed(system) && !self.joins_nobody(&known.name)
@@ -144,7 +147,7 @@ impl Declarations {
     }
 
     /// Why `by` may not add `new`. Hospitals' systems go by their permanent names here.
-    pub(crate) fn objection(
+    pub fn objection(
         &self,
         new: &Declaration,
         by: SiteId,

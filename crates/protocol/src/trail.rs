@@ -28,8 +28,10 @@ impl TrailMark {
 /// How many erasures a site has gone through, in the history of one epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TrailPlace {
-    pub(crate) epoch: u32,
-    pub(crate) searched: usize,
+    /// The epoch.
+    pub epoch: u32,
+    /// How many erasures.
+    pub searched: usize,
 }
 
 /// An erasure that a site took, or whose patient it held.
@@ -104,7 +106,7 @@ impl Deposit {
     pub(crate) const WITHOUT_REQUESTS: [u8; 8] = *b"routine\0";
 
     /// Whether its events may count against somebody's limit.
-    pub(crate) fn may_have_requests(&self) -> bool {
+    pub fn may_have_requests(&self) -> bool {
         !self.piece.starts_with(&Self::WITHOUT_REQUESTS)
     }
 }

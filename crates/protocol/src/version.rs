@@ -38,7 +38,7 @@ impl Version {
     }
 
     /// The least name of any version whose base or subset could be served as `served`.
-    pub(crate) fn least_name_behind(served: Digest) -> Digest {
+    pub fn least_name_behind(served: Digest) -> Digest {
         let mut least = Self::name_of_base(served);
         least.0[TRACED_BYTES..].fill(0);
         least

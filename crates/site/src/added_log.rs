@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use tamsin_protocol::site::Note;
 use tamsin_protocol::{SignedConfiguration, SignedHead};
+use tamsin_site_rules::Note;
 
 use crate::chunks::each_chunk;
 use crate::copy_log::Frames;

@@ -96,8 +96,7 @@ impl Site {
         &self,
         candidate: Digest,
     ) -> Result<(BTreeMap<SiteId, Opened>, Vec<SiteId>), Error> {
-        let present =
-            |rules: &mut tamsin_protocol::site::Site| rules.membership().present().collect();
+        let present = |rules: &mut tamsin_site_rules::Site| rules.membership().present().collect();
         let mut lacking: Vec<SiteId> = self.with_rules(present).await?;
         lacking.retain(|&site| site != self.config.id);
         let (mut opened, mut deadline) = (BTreeMap::new(), None);

@@ -10,11 +10,11 @@ use arc_swap::{ArcSwap, ArcSwapOption};
 use tamsin_learn::Learner;
 use tamsin_learn::features::Features;
 use tamsin_node::{SiteConfig, lease_clock};
-use tamsin_protocol::site::{Disk, Output, Site, TrailScope, Trouble};
 use tamsin_protocol::{
     Budget, CallId, Digest, Holding, Layout, Millis, ModelSpec, Page, Pseudonym,
     SignedConfiguration, SignedHead, ToHub, TrainingPlan, TrainingPlans, Turn, Unexplained,
 };
+use tamsin_site_rules::{Disk, Output, Site, TrailScope, Trouble};
 use tamsin_unlearn::{Engine, Report};
 use tamsin_worker::Custody;
 use tokio::sync::{mpsc, oneshot};

@@ -1,7 +1,7 @@
 //! All that the rest of the site can tell the driver.
 
-use tamsin_protocol::site::{ClientRequest, Outcome, Recalled, Site};
 use tamsin_protocol::{Bookmark, Layout, LogIndex, ToHub, ToSite};
+use tamsin_site_rules::{ClientRequest, Outcome, Recalled, Site};
 use tamsin_unlearn::Report;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 

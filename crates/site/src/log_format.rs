@@ -5,8 +5,8 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use serde::{Deserialize, Serialize};
-use tamsin_protocol::site::Note;
 use tamsin_protocol::{Pseudonym, Receipt, SignedHead};
+use tamsin_site_rules::Note;
 
 use crate::log_record::{bytes_for, decode, encode};
 

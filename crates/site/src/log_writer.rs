@@ -3,8 +3,8 @@
 use std::io;
 use std::sync::mpsc::{self, Receiver, Sender};
 
-use tamsin_protocol::site::{Note, Outcome, Recalled};
 use tamsin_protocol::{Page, Reply, SignedHead, Turn};
+use tamsin_site_rules::{Note, Outcome, Recalled};
 use tokio::sync::mpsc::UnboundedSender;
 
 use crate::confirmed::Confirmation;

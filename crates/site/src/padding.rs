@@ -7,11 +7,11 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use tamsin_protocol::site::ClientRequest;
 use tamsin_protocol::{Answer, Identifier, Pseudonym, Query};
 use tamsin_records::{
     NotAnId, PatientId, is_padding, number_rewritten_as, paddings, rewritten_numbers,
 };
+use tamsin_site_rules::ClientRequest;
 use tokio::task::coop::consume_budget;
 
 use crate::identifiers::is_known;

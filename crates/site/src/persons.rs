@@ -2,14 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use tamsin_protocol::hub::{CALL_PATIENTS_MAX, STEP_PAIRS};
-use tamsin_protocol::site::ClientRequest;
 use tamsin_protocol::{
-    Answer, DRAFT_PAGE_LINKS, Identifier, LinkAction, LinkChange, LinkRefusal, LinkState, Linked,
-    PERSON_IDENTIFIERS_MAX, PatientLink, Position, Preview, Pseudonym, Query, Reply, SiteId, Tag,
-    WaitingLink,
+    Answer, CALL_PATIENTS_MAX, DRAFT_PAGE_LINKS, Identifier, LinkAction, LinkChange, LinkRefusal,
+    LinkState, Linked, PERSON_IDENTIFIERS_MAX, PatientLink, Position, Preview, Pseudonym, Query,
+    Reply, STEP_PAIRS, SiteId, Tag, WaitingLink,
 };
 use tamsin_records::PatientId;
+use tamsin_site_rules::ClientRequest;
 
 use crate::{Error, Site};
 

@@ -3,8 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use tamsin_protocol::hub::CALL_PATIENTS_MAX;
-use tamsin_protocol::{Answer, Pseudonym, Query, Seal, SiteId};
+use tamsin_protocol::{Answer, CALL_PATIENTS_MAX, Pseudonym, Query, Seal, SiteId};
 use tamsin_unlearn::{Aliases, Secret};
 
 use crate::{Error, Site};

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use tamsin_node::clock;
 use tamsin_protocol::governance::{Approval, Attachment, Ballot, Change, OpenProposal};
-use tamsin_protocol::site::ClientRequest;
 use tamsin_protocol::{Answer, ConfigChange, Digest, Query, SiteId, TrainingPlan, TrainingPlans};
+use tamsin_site_rules::ClientRequest;
 
 use crate::{Error, Site};
 

@@ -4,10 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tamsin_protocol::hub::CALL_PATIENTS_MAX;
-use tamsin_protocol::site::{ClientRequest, Outcome};
-use tamsin_protocol::{Answer, Pseudonym, Query};
+use tamsin_protocol::{Answer, CALL_PATIENTS_MAX, Pseudonym, Query};
 use tamsin_records::{Batch, PATIENT_RECORDS_MAX, PatientId, Row, Series, Stay};
+use tamsin_site_rules::{ClientRequest, Outcome};
 use tamsin_unlearn::{AsOf, Engine, LoadMode, Patient, Scrub, StayRefusal, StoredLoad};
 
 use crate::arriving::Arrival;

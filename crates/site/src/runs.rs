@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tamsin_protocol::runs::RunNews;
-use tamsin_protocol::site::ClientRequest;
 use tamsin_protocol::{Answer, Query, Reply};
+use tamsin_site_rules::ClientRequest;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout_at};
 

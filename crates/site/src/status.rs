@@ -6,8 +6,8 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tamsin_learn::worth::Worth;
-use tamsin_protocol::site::Trouble;
 use tamsin_protocol::{Digest, HospitalName, Quota, SiteId};
+use tamsin_site_rules::Trouble;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tamsin_protocol::site::Leaving;
+use tamsin_site_rules::Leaving;
 use tokio::time::{sleep, timeout};
 
 use crate::{Error, Site};

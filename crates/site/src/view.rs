@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use tamsin_protocol::site::{Site as Rules, Trouble};
 use tamsin_protocol::{HospitalName, Quota, SiteId};
+use tamsin_site_rules::{Site as Rules, Trouble};
 
 use crate::serving::Serving;
 

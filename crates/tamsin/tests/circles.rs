@@ -66,6 +66,9 @@ fn definer<'a>(all: &'a Imports, name: &'a [String]) -> &'a [String] {
 fn no_sibling_modules_import_each_other() {
     for package in [
         "protocol",
+        "state",
+        "hub-rules",
+        "site-rules",
         "hub",
         "proof",
         "transparency",

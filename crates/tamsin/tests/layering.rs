@@ -77,3 +77,22 @@ fn verifying_a_certificate_needs_no_node_ledger_or_network() {
 fn a_client_needs_no_node_or_ledger() {
     assert_links_none("tamsin-client", &["tamsin-node", "tamsin-ledger", "tonic"]);
 }
+
+#[test]
+fn only_a_hub_needs_the_hubs_rules() {
+    for package in [
+        "tamsin-proof",
+        "tamsin-node",
+        "tamsin-client",
+        "tamsin-state",
+        "tamsin-site-rules",
+    ] {
+        assert_links_none(package, &["tamsin-hub-rules"]);
+    }
+}
+
+#[test]
+fn a_sites_rules_and_a_hubs_meet_only_in_the_protocol() {
+    assert_links_none("tamsin-site-rules", &["tamsin-state"]);
+    assert_links_none("tamsin-hub-rules", &["tamsin-site-rules"]);
+}

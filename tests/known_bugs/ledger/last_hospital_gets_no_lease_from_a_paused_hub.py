@@ -1,7 +1,7 @@
 """Every site goes down, and the hub is paused for longer than a lease. Nothing is lost or restored.
 One hospital returns, and predicts nothing until another is back or an operator runs `tamsin recover --nothing-restored`.
 With two hospitals that breaks promise 20 (the others serve while one is dead), and with three promise 73 (predictions go on without the keepers).
-Cause: the hub cannot tell this from having been resumed from a snapshot (crates/protocol/src/hub/recovery/continuity.rs).
+Cause: the hub cannot tell this from having been resumed from a snapshot (crates/hub-rules/src/recovery/continuity.rs).
 Right: the hospital serves. No design that we know does so and keeps promise 16; see journal/a-hub-that-is-resumed.md.
 With `control`, a second hospital returns too."""
 

@@ -1,6 +1,6 @@
 """Two of three hospitals close, and are then removed. The last one's requests go on getting 503 until an operator follows the runbook.
 Promise 20: requests are taken while the members are up.
-Cause: the handover to new keepers needs half the former members (`is_handed_over` in crates/protocol/src/hub/recovery/keeping.rs).
+Cause: the handover to new keepers needs half the former members (`is_handed_over` in crates/hub-rules/src/recovery/keeping.rs).
 Right: the members that remain go on by themselves.
 With `control`, each hospital is removed before it closes."""
 

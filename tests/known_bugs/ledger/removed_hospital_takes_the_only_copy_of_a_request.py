@@ -1,7 +1,7 @@
 """One of two hospitals takes a request and calls it fenced, while the holder is down. The ledger is lost, and the holder ends the recovery by removing that hospital. It then serves with the patient.
 
 It breaks promise 1, and promise 37 if a link is lost in this way.
-The cause is that either of two hospitals may acknowledge alone, so no running node has a copy (crates/protocol/src/hub/recovery/left_out.rs).
+The cause is that either of two hospitals may acknowledge alone, so no running node has a copy (crates/hub-rules/src/recovery/left_out.rs).
 It would be right for the request to take effect.
 
 With `control`, the holder is up when the request is made."""

@@ -1,7 +1,7 @@
 """Only one hospital has saved an erasure's times, and it is removed to end a recovery. The request is sent again, as the runbook says, and the same erasure has other times.
 
 It breaks promises 61 and 82.
-The cause is that either of two hospitals may report a time alone, so no running node has a copy (crates/protocol/src/hub/recovery/left_out.rs).
+The cause is that either of two hospitals may report a time alone, so no running node has a copy (crates/hub-rules/src/recovery/left_out.rs).
 It would be right for the erasure to keep the times that were reported.
 
 With `control`, both hospitals have saved them."""

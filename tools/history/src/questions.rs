@@ -12,8 +12,10 @@ use tamsin_hub::StoredState;
 use tamsin_ledger::Ledger;
 use tamsin_node::HubConfig;
 use tamsin_proof::{ProofTask, Prover};
-use tamsin_protocol::hub::{RosterSnapshot, SiteRoster};
-use tamsin_protocol::{Entry, SignedHead, Signer, SiteId, Stage, State, Wanted};
+use tamsin_protocol::{
+    Entry, RosterSnapshot, SignedHead, Signer, SiteId, SiteRoster, Stage, Wanted,
+};
+use tamsin_state::State;
 
 use crate::entries::{History, pseudonym};
 

@@ -19,11 +19,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tamsin_protocol::site::ClientRequest;
 use tamsin_protocol::{
     Asserted, Assertion, ErasureRequest, Event, Identifier, LinkAction, LinkChange, LinkState,
-    PairRemark, Position, Pseudonym, Query, Relation, Remark, State, Tag, Traits,
+    PairRemark, Position, Pseudonym, Query, Relation, Remark, Tag, Traits,
 };
+use tamsin_site_rules::ClientRequest;
+use tamsin_state::State;
 
 use crate::Patients;
 use crate::dice::Dice;

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use tamsin_protocol::{Addendum, ErasureStatus, Pseudonym, Stage, State};
+use tamsin_protocol::{Addendum, ErasureStatus, Pseudonym, Stage};
+use tamsin_state::State;
 
 use crate::Patients;
 use crate::oracle::Told;

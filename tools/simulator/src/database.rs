@@ -2,8 +2,9 @@
 //!
 //! It throws no dice, and so a seed takes the same path with it as without.
 
-use tamsin_protocol::hub::Hub;
-use tamsin_protocol::{LogIndex, State};
+use tamsin_hub_rules::Hub;
+use tamsin_protocol::LogIndex;
+use tamsin_state::State;
 use tamsin_tables::{MemoryDatabase, MemoryShelf, Scratch};
 
 /// One seed in this many has a database, since reading from one is slow.

@@ -6,7 +6,8 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use tamsin_learn::blend;
-use tamsin_protocol::{Holding, Millis, ModelSpec, Pseudonym, TrainingPlans, site};
+use tamsin_protocol::{Holding, Millis, ModelSpec, Pseudonym, TrainingPlans};
+use tamsin_site_rules as site;
 use tamsin_unlearn::{
     Finished, Job, Keep, Patient, Report, Scheduler, Scrub, Settings, Timestamp, TrainingPlan,
 };

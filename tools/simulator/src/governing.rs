@@ -1,8 +1,8 @@
 //! Operators who propose and approve changes, by what their own sites have verified.
 
 use tamsin_protocol::governance::{Approval, Attachment, Change, OpenProposal};
-use tamsin_protocol::site::{ClientRequest, Trouble};
 use tamsin_protocol::{ConfigChange, Digest};
+use tamsin_site_rules::{ClientRequest, Trouble};
 
 use crate::oracle::site_id;
 use crate::scenario::{ORIGIN, signing_key};

@@ -1,7 +1,10 @@
 //! Drives a production [`Hub`] as its daemon does.
 
-use tamsin_protocol::hub::{Allowance, Hub, LinkId, Output, Precautions, Settings, Write};
-use tamsin_protocol::{Answer, Entry, LogIndex, Millis, Query, Reply, State, ToHub, ToSite};
+use tamsin_hub_rules::{Hub, LinkId, Output, Settings, Write};
+use tamsin_protocol::{
+    Allowance, Answer, Entry, LogIndex, Millis, Precautions, Query, Reply, ToHub, ToSite,
+};
+use tamsin_state::State;
 
 use crate::database::Database;
 use crate::env::{Env, Event, Node, Process};

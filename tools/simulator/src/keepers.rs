@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use tamsin_protocol::{Event, LogIndex, Millis, PatientLink, Position, Pseudonym, SiteId, State};
+use tamsin_protocol::{Event, LogIndex, Millis, PatientLink, Position, Pseudonym, SiteId};
+use tamsin_state::State;
 
 use crate::disk::Disk;
 use crate::env::Node;

@@ -1,7 +1,8 @@
 //! What ends a lease early or changes its length: clean stops, restarts in place, and decisions.
 
 use tamsin_protocol::governance::{Attachment, Change};
-use tamsin_protocol::{Entry, Event, Millis, State};
+use tamsin_protocol::{Entry, Event, Millis};
+use tamsin_state::State;
 
 use crate::dice::Dice;
 use crate::env::{self, Node, Process};

@@ -1,7 +1,7 @@
 //! A ledger that keeps its contract and no more: reads are stale, and a write may land after its
 //! hub has given up on it or died.
 
-use tamsin_protocol::hub::Write;
+use tamsin_hub_rules::Write;
 use tamsin_protocol::{Entry, LogIndex, Millis};
 
 use crate::env::{Env, Event, Node, Process};

@@ -8,8 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tamsin_protocol::{
     Identifier, LinkAction, LinkChange, LinkState, Linked, ListMark, PairRemark, PatientLink,
-    Position, Pseudonym, Remark, State, Tag,
+    Position, Pseudonym, Remark, Tag,
 };
+use tamsin_state::State;
 
 use crate::Patients;
 use crate::chronology::Moment;

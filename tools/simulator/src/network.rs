@@ -4,8 +4,8 @@
 
 use std::collections::BTreeMap;
 
+use tamsin_hub_rules::LinkId;
 use tamsin_node::wire::{Message, Overtaking};
-use tamsin_protocol::hub::LinkId;
 use tamsin_protocol::{LogIndex, Millis, ToHub, ToSite};
 
 use crate::env::{Env, Event, Node, Process};

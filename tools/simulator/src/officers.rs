@@ -1,10 +1,10 @@
 //! Clients that link identifiers, and privacy officers who read something and act on it later.
 
-use tamsin_protocol::site::ClientRequest;
 use tamsin_protocol::{
     ErasureOrder, Identifier, LinkAction, LinkChange, Millis, PatientLink, Preview, Pseudonym,
     Query, Tag, WaitingLink,
 };
+use tamsin_site_rules::ClientRequest;
 
 use crate::Patients;
 use crate::env::{Env, Event, Node};

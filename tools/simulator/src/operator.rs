@@ -3,11 +3,12 @@
 
 use ed25519_dalek::SigningKey;
 use tamsin_protocol::governance::{Attachment, Change};
-use tamsin_protocol::site::Trouble;
 use tamsin_protocol::{
     Attestation, Attested, Call, Claim, ConfigChange, ErasureRequest, Hello, Incarnation, Millis,
-    Pseudonym, ReceiptKey, SiteId, State, Succession, Ticket, ToHub, Work,
+    Pseudonym, ReceiptKey, SiteId, Succession, Ticket, ToHub, Work,
 };
+use tamsin_site_rules::Trouble;
+use tamsin_state::State;
 
 use crate::env::{Event, Node};
 use crate::oracle::site_id;

@@ -8,12 +8,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tamsin_hub_rules::LinkId;
 use tamsin_protocol::governance::{Change, Record, Unsound};
-use tamsin_protocol::hub::LinkId;
 use tamsin_protocol::{
     Claim, Configuration, Entry, ErasureRequest, ErasureStatus, Event, Finding, Genesis, Pseudonym,
-    RosterStatus, SiteId, Stage, State, Vocabulary,
+    RosterStatus, SiteId, Stage, Vocabulary,
 };
+use tamsin_state::State;
 
 use crate::completions::{self, Completions};
 use crate::disk::Disk;

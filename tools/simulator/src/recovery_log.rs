@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use tamsin_protocol::site::{Memory, Note, Recalled};
 use tamsin_protocol::{
     Configuration, Page, PatientLink, Receipt, ReceiptKey, SealedCopies, SignedHead, Subject, Turn,
 };
+use tamsin_site_rules::{Memory, Note, Recalled};
 
 use crate::Patients;
 

@@ -4,7 +4,8 @@
 
 use std::collections::BTreeMap;
 
-use tamsin_protocol::{Entry, Event, Layout, Millis, ModelSpec, Pseudonym, State, TrainingPlan};
+use tamsin_protocol::{Entry, Event, Layout, Millis, ModelSpec, Pseudonym, TrainingPlan};
+use tamsin_state::State;
 
 use crate::dice::Dice;
 use crate::{

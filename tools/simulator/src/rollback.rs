@@ -4,8 +4,9 @@
 //! [`World::release_lost_promises`].
 
 use tamsin_protocol::governance::Record;
-use tamsin_protocol::site::Disk as _;
-use tamsin_protocol::{Millis, RosterStatus, SignedHead, SiteId, State};
+use tamsin_protocol::{Millis, RosterStatus, SignedHead, SiteId};
+use tamsin_site_rules::Disk as _;
+use tamsin_state::State;
 
 use crate::disk::Disk;
 use crate::env::{Env, Node};

@@ -2,25 +2,24 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tamsin_protocol::hub::LinkId;
+use tamsin_hub_rules::LinkId;
 use tamsin_protocol::sealing::Members;
-use tamsin_protocol::site::{
-    ClientRequest, Disk as _, Note, Outcome, Output, Recalled, Settings, Site, Trouble,
-};
 use tamsin_protocol::{
     Answer, Call, CallId, Digest, ErasureOrder, Holding, Incarnation, LinkRefusal, LogIndex,
     Millis, Page, Part, PatientLink, Pseudonym, Query, Reply, RosterStatus, SignedHead, SiteId,
     Tag, ToHub, ToSite, Turn, Version, WaitingLink,
 };
+use tamsin_site_rules::{
+    ClientRequest, Disk as _, Note, Outcome, Output, Recalled, Settings, Site, Trouble,
+};
 use tamsin_unlearn::Report;
 
-use crate::Patients;
 use crate::disk::Disk;
 use crate::engine::Engine;
 use crate::env::{Env, Event, Node, Process};
-use crate::officers;
 use crate::oracle::{Told, Violation, site_id};
 use crate::scenario::{Transparent, blank_signer, site_key};
+use crate::{Patients, officers};
 
 const TICK_MS: Millis = 100;
 

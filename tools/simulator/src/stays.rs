@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::LazyLock;
 
 use tamsin_protocol::Pseudonym;
-use tamsin_protocol::site::ClientRequest;
+use tamsin_site_rules::ClientRequest;
 use tamsin_store::Secret;
 
 use crate::dice::Dice;

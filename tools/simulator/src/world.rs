@@ -1,19 +1,17 @@
 //! One simulation: clients and faults for a while, then calm until everything has completed.
 //! If some erasures then wait for people, those decide, and every erasure must complete.
 
-use tamsin_protocol::site::{ClientRequest, Disk as _};
 use tamsin_protocol::{Millis, Query};
+use tamsin_site_rules::{ClientRequest, Disk as _};
 
-use crate::charts;
 use crate::disk::Disk;
 use crate::env::{Env, Event, Node};
 use crate::hub::HubProcess;
 use crate::keepers::Split;
 use crate::ledger::Ledger;
-use crate::officers;
 use crate::oracle::site_id;
 use crate::site::{self, SiteProcess};
-use crate::{Counts, Fault, Patients, Scenario, Violation, stays};
+use crate::{Counts, Fault, Patients, Scenario, Violation, charts, officers, stays};
 
 /// How long after the last fault has ended everything must be complete: several of the slowest
 /// retrains.

@@ -11,10 +11,11 @@ use similar::TextDiff;
 use tamsin_client::shapes::{Proposal, ProposalKind, Proposals, Timestamp, hospital_label};
 use tamsin_office::{Action, Event};
 use tamsin_protocol::governance::{Attachment, Change};
-use tamsin_protocol::overview;
-use tamsin_protocol::site::Trouble;
-use tamsin_protocol::{Answer, Digest, ModelSpec, Query, SiteId, Succession, TrainingPlan};
+use tamsin_protocol::{
+    Answer, Digest, ModelSpec, Query, SiteId, Succession, TrainingPlan, overview,
+};
 use tamsin_site::{Standing, Unsigned};
+use tamsin_site_rules::Trouble;
 use tamsin_worker::Identity;
 use utoipa::IntoParams;
 

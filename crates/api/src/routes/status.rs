@@ -12,8 +12,8 @@ use tamsin_client::shapes::{
 };
 use tamsin_office::{Action, Event};
 use tamsin_protocol::overview::{Period, Standing};
-use tamsin_protocol::site::Trouble;
 use tamsin_protocol::{Answer, HospitalName, Query, Quota, SiteId};
+use tamsin_site_rules::Trouble;
 
 use super::drafts;
 use crate::app::App;

@@ -21,7 +21,7 @@ use engine::Engine;
 use schedule::Schedule;
 use serde::{Deserialize, Serialize};
 use tamsin_ledger::{Fingerprint, Ledger};
-use tamsin_protocol::State;
+use tamsin_state::State;
 use tamsin_tables::{TableId, Tables};
 
 /// To be raised with any change to what [`State`] holds, or to what old entries add up to. Every hub

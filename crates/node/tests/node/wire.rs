@@ -144,7 +144,7 @@ async fn a_message_that_would_swell_in_memory_is_refused_and_the_largest_honest_
     let swelling = Call::Link(LinkChange::new(Tag::default(), empty_lists));
     assert!(!is_taken(ToHub::Call(0, swelling), 16 << 20).await);
 
-    let honest = erasure_of(tamsin_protocol::hub::CALL_PATIENTS_MAX);
+    let honest = erasure_of(tamsin_protocol::CALL_PATIENTS_MAX);
     assert!(is_taken(honest.clone(), 16 << 20).await);
     assert!(!is_taken(honest, 1 << 20).await, "it fits only unparsed");
 }

@@ -7,8 +7,9 @@ use tamsin_founding::Trust;
 use tamsin_protocol::governance::Record;
 use tamsin_protocol::{
     Digest, Entry, LogIndex, Manifest, ModelSpec, Pseudonym, RosterStatus, ShardHead, ShardId,
-    SiteId, State,
+    SiteId,
 };
+use tamsin_state::State;
 use tamsin_transparency::Head;
 
 use crate::archive::{Archive, Unprovable};

@@ -1,11 +1,11 @@
 //! Cuts one erasure's evidence from the ledger.
 
 use ed25519_dalek::SigningKey;
-use tamsin_protocol::hub::RosterSnapshot;
 use tamsin_protocol::{
-    Addendum, Attestation, Claim, Digest, Fact, Fence, Finding, Header, LogIndex, Pseudonym,
-    Remainder, Retirement, SiteId, State, Work,
+    Addendum, Attestation, Claim, Digest, Fact, Finding, Header, LogIndex, Pseudonym, Remainder,
+    Retirement, RosterSnapshot, SiteId, Work,
 };
+use tamsin_state::{Fence, State};
 
 use super::{
     Attested, CleanSlot, Clearing, EarlyPurge, ErasureRequest, Evidence, Holder, Included,

@@ -22,7 +22,7 @@ impl Governance {
 
     /// The hospitals that were one of two members, until a removal or an admission that the other could
     /// make alone.
-    pub(crate) fn once_one_of_two(&self) -> impl Iterator<Item = SiteId> {
+    pub fn once_one_of_two(&self) -> impl Iterator<Item = SiteId> {
         let outgrown = self.pairs_that_grew.iter().copied();
         self.removed_by_the_only_other().chain(outgrown)
     }
@@ -38,7 +38,7 @@ impl Governance {
     }
 
     /// The longest of the lengths that were approved here and not in `earlier`.
-    pub(crate) fn longest_lease_since(&self, earlier: &Self) -> Option<Millis> {
+    pub fn longest_lease_since(&self, earlier: &Self) -> Option<Millis> {
         let added = self.leases.difference(&earlier.leases);
         added.map(|choice| choice.of).max()
     }

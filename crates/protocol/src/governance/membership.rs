@@ -48,7 +48,7 @@ impl Membership {
     }
 
     /// Whether the sites' numbers have run out.
-    pub(crate) fn is_full(&self) -> bool {
+    pub fn is_full(&self) -> bool {
         self.keys.len() + 1 >= u16::MAX.into()
     }
 

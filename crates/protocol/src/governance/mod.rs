@@ -219,7 +219,7 @@ impl Governance {
     }
 
     /// Whether any other training plan has served than that of the founding.
-    pub(crate) fn has_switched_models(&self) -> bool {
+    pub fn has_switched_models(&self) -> bool {
         self.last_switch.is_some()
     }
 

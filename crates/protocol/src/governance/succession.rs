@@ -71,7 +71,7 @@ impl Governance {
     }
 
     /// What the approved invitation with this ticket says of its holder.
-    pub(crate) fn succession(&self, ticket: &[u8; 32]) -> Option<Succession> {
+    pub fn succession(&self, ticket: &[u8; 32]) -> Option<Succession> {
         self.decisions()
             .find_map(|ballot| match &ballot.proposal.change {
                 Change::Invite(invitation) if invitation.ticket == *ticket => {
@@ -83,7 +83,7 @@ impl Governance {
 
     /// The system that each newcomer's number meant in the history that had these `records`, where
     /// that number means something else here.
-    pub(crate) fn numbers_that_differ_in(&self, records: &[Record]) -> Vec<(SiteId, String)> {
+    pub fn numbers_that_differ_in(&self, records: &[Record]) -> Vec<(SiteId, String)> {
         let Ok(other) = self.replay(records) else {
             return Vec::new();
         };

@@ -265,7 +265,7 @@ impl Holding {
     }
 
     /// Whether it came with a list of its ancestors, which seals and frames of the first format lack.
-    pub(crate) fn lists_ancestors(&self) -> bool {
+    pub fn lists_ancestors(&self) -> bool {
         self.ancestors.are_listed()
     }
 
@@ -290,7 +290,7 @@ impl Holding {
     }
 
     /// Whether every record that `other` knows of is held or noted as lost here.
-    pub(crate) fn accounts_for(&self, other: &Self) -> bool {
+    pub fn accounts_for(&self, other: &Self) -> bool {
         let is_known = |sum| self.checksums().any(|own| own == sum);
         self.follows(other) || other.checksums().all(is_known)
     }
@@ -298,7 +298,7 @@ impl Holding {
     /// Whether reading the rows may show that they include all of `confirmed`, although this does
     /// not descend from it. Rows that an ancestor has beyond those were written off, perhaps because
     /// they had been removed, so a holding that may be an ancestor does not pass for whole.
-    pub(crate) fn may_include(&self, confirmed: &Self) -> bool {
+    pub fn may_include(&self, confirmed: &Self) -> bool {
         let may_be_among = |sum: Checksum| sum == self.held || sum.rows < self.held.rows;
         let may_be_given_up = confirmed.may_follow(self) && !confirmed.has_lost();
         !self.accounts_for(confirmed) && !may_be_given_up && confirmed.checksums().all(may_be_among)
@@ -331,7 +331,7 @@ impl Holding {
     }
 
     /// A holding that asks for all the records of two, of which neither is known to be the newer.
-    pub(crate) fn joint(self, other: Self) -> Self {
+    pub fn joint(self, other: Self) -> Self {
         if self.accounts_for(&other) {
             return self;
         } else if other.follows(&self) {
@@ -358,7 +358,7 @@ impl Holding {
     }
 
     /// Whether it neither holds nor misses a record, as after the write-off of a whole patient.
-    pub(crate) fn is_empty(&self) -> bool {
+    pub fn is_empty(&self) -> bool {
         self.checksums().next().is_none()
     }
 

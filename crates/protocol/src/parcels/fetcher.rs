@@ -16,10 +16,11 @@ const RETRY_MAX_MS: Millis = 256;
 
 /// The peer sent what was not asked for, or bytes that are not the ones named.
 #[derive(Debug, PartialEq, Eq)]
-pub(crate) struct WrongPiece;
+pub struct WrongPiece;
 
+/// Asks a peer for parcels, a few pieces at a time, and puts them together.
 #[derive(Default)]
-pub(crate) struct Fetcher {
+pub struct Fetcher {
     /// Each with the bytes that have arrived.
     missing: BTreeMap<Parcel, Vec<u8>>,
     /// The next fetch begins after this one, so a parcel that the peer lacks holds up no other.
@@ -32,19 +33,19 @@ pub(crate) struct Fetcher {
 
 impl Fetcher {
     /// Replaces what is wanted. What has arrived of any other parcel is dropped.
-    pub(crate) fn want(&mut self, parcels: impl Iterator<Item = Parcel>) {
+    pub fn want(&mut self, parcels: impl Iterator<Item = Parcel>) {
         let mut before = std::mem::take(&mut self.missing);
         let with_start = |parcel| (parcel, before.remove(&parcel).unwrap_or_default());
         self.missing = parcels.map(with_start).collect();
     }
 
     /// A fetch on an earlier link will never be answered.
-    pub(crate) fn begin_session(&mut self) {
+    pub fn begin_session(&mut self) {
         self.under_way = None;
     }
 
     /// The fetch to send now, if any.
-    pub(crate) fn next(&mut self, now: Millis) -> Option<Fetch> {
+    pub fn next(&mut self, now: Millis) -> Option<Fetch> {
         if self.missing.is_empty() || self.under_way.is_some() || now < self.next_at {
             return None;
         }
@@ -67,7 +68,7 @@ impl Fetcher {
     }
 
     /// Takes the answer to the last fetch, and returns the parcels that it has completed.
-    pub(crate) fn receive(&mut self, now: Millis, pieces: &[Piece]) -> Result<Parcels, WrongPiece> {
+    pub fn receive(&mut self, now: Millis, pieces: &[Piece]) -> Result<Parcels, WrongPiece> {
         let (fetch, asked_at) = self.under_way.take().ok_or(WrongPiece)?;
         let bytes = pieces.iter().map(|piece| piece.bytes.len()).sum();
         let took_ms = now.saturating_sub(asked_at);

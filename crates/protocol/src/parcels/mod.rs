@@ -12,7 +12,7 @@ mod window;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-pub(crate) use fetcher::Fetcher;
+pub use fetcher::Fetcher;
 use serde::{Deserialize, Serialize};
 
 use crate::{Digest, Part, SiteId};

@@ -63,20 +63,21 @@ impl SealedPart {
 /// What another hospital needs of a [`SealedContribution`](super::SealedContribution). Every hospital
 /// is sent every cover, so this leaves out the shards, and all that the reader can work out itself.
 #[derive(Debug, Serialize)]
-pub(crate) struct Cover {
+pub struct Cover {
     pub(super) remainder: Digest,
     pub(super) parts: Vec<SealedPart>,
     pub(super) signature: Signature,
 }
 
 impl Cover {
-    pub(crate) fn name(&self, site: SiteId, spec: Digest) -> Digest {
+    /// The name of the contribution, if `site` made it for `spec`.
+    pub fn name(&self, site: SiteId, spec: Digest) -> Digest {
         let shared = digest_of_names(self.parts.iter().map(|part| part.name));
         contribution_name(site, spec, shared, self.remainder)
     }
 
     /// Whether an honest `site` could have made it.
-    pub(crate) fn is_possible(&self, site: SiteId) -> bool {
+    pub fn is_possible(&self, site: SiteId) -> bool {
         let enclosed = self.parts.iter().filter(|part| part.parcel().is_none());
         let has_key = |part: &SealedPart| part.key.len() == SealedPart::KEY_BYTES;
         let is_own = |parcel: Parcel| parcel.site == site && parcel.bytes > 0;
@@ -85,25 +86,26 @@ impl Cover {
             && self.parcels().all(is_own)
     }
 
-    pub(crate) fn parcels(&self) -> impl Iterator<Item = Parcel> {
+    /// The members that travel apart.
+    pub fn parcels(&self) -> impl Iterator<Item = Parcel> {
         self.parts.iter().filter_map(SealedPart::parcel)
     }
 
     /// Stands for all of it, and for the keyring that opens it. A contribution keeps its name under a
     /// new key, but not this.
-    pub(crate) fn fingerprint(&self, site: SiteId, keyring: Hash) -> Digest {
+    pub fn fingerprint(&self, site: SiteId, keyring: Hash) -> Digest {
         Digest::of("tamsin cover 1", &[&encode(&(site, keyring, self))])
     }
 
     /// Stands for each of its parts.
-    pub(crate) fn part_fingerprints(&self) -> Vec<Digest> {
+    pub fn part_fingerprints(&self) -> Vec<Digest> {
         let fingerprint = |part| Digest::of("tamsin sealed part 1", &[&encode(part)]);
         self.parts.iter().map(fingerprint).collect()
     }
 
     /// How it differs from the cover whose [parts](Self::part_fingerprints) are `known`. The caller
     /// keeps this cover's `own` fingerprints, so that it is not hashed again for every hospital.
-    pub(crate) fn change_from(&self, own: &[Digest], known: &[Digest]) -> CoverChange {
+    pub fn change_from(&self, own: &[Digest], known: &[Digest]) -> CoverChange {
         let places: BTreeMap<&Digest, usize> = known.iter().zip(0..).collect();
         let mut stretches = Vec::new();
         for (part, fingerprint) in self.parts.iter().zip(own) {
@@ -146,7 +148,7 @@ pub enum Stretch {
 
 impl CoverChange {
     /// Nothing if no honest hub could have sent it for `site`.
-    pub(crate) fn apply(&self, site: SiteId, last: Option<&Cover>) -> Option<Cover> {
+    pub fn apply(&self, site: SiteId, last: Option<&Cover>) -> Option<Cover> {
         let mut parts = Vec::new();
         for stretch in &self.stretches {
             match stretch {

@@ -16,7 +16,7 @@ pub struct Keyring(pub Vec<(SiteId, WrappedKey)>);
 
 impl Keyring {
     /// Whether a site could have made it, in a federation that has ever had so many.
-    pub(crate) fn is_possible(&self, sites: usize) -> bool {
+    pub fn is_possible(&self, sites: usize) -> bool {
         self.0.len() <= sites
             && self.0.is_sorted_by(|(one, _), (next, _)| one < next)
             && (self.0.iter()).all(|(_, wrapped)| wrapped.0.len() <= WrappedKey::BYTES)
@@ -56,15 +56,17 @@ impl KeyCopy {
 }
 
 /// A keyring as a hub keeps it, ready to be handed out.
-pub(crate) struct KeyringTree {
+pub struct KeyringTree {
     keyring: Arc<Keyring>,
     /// Made when the first copy is needed. After a change of leader, most sites have theirs already.
     tree: OnceLock<Tree>,
-    pub(crate) root: Hash,
+    /// The keyring's root, which a contribution names.
+    pub root: Hash,
 }
 
 impl KeyringTree {
-    pub(crate) fn new(keyring: Arc<Keyring>) -> Self {
+    /// Keeps `keyring`.
+    pub fn new(keyring: Arc<Keyring>) -> Self {
         Self {
             root: keyring.root(),
             keyring,
@@ -72,11 +74,13 @@ impl KeyringTree {
         }
     }
 
-    pub(crate) fn reaches(&self, recipient: SiteId) -> bool {
+    /// Whether it has a copy of the key for `recipient`.
+    pub fn reaches(&self, recipient: SiteId) -> bool {
         self.find(recipient).is_some()
     }
 
-    pub(crate) fn copy_for(&self, recipient: SiteId) -> Option<KeyCopy> {
+    /// That copy, with the proof that it is in the keyring.
+    pub fn copy_for(&self, recipient: SiteId) -> Option<KeyCopy> {
         let index = self.find(recipient)?;
         let tree = self.tree.get_or_init(|| self.keyring.leaves().collect());
         Some(KeyCopy {

@@ -20,17 +20,14 @@ mod opener;
 mod sample;
 mod sealer;
 #[cfg(test)]
-pub(crate) mod tests;
+mod tests;
 
-pub(crate) use cover::Cover;
-pub use cover::{Body, CoverChange, SealedPart, Stretch};
+pub use cover::{Body, Cover, CoverChange, SealedPart, Stretch};
 pub use deposit::{BatchOpener, PieceSize, seal_batch};
 use ed25519_dalek::{Signature, VerifyingKey};
 pub use identity::{Credentials, Identity, WrappedKey};
-pub(crate) use keyring::KeyringTree;
-pub use keyring::{KeyCopy, Keyring};
-pub use opener::Members;
-pub(crate) use opener::{Covers, Opener, Unopened};
+pub use keyring::{KeyCopy, Keyring, KeyringTree};
+pub use opener::{Covers, Members, Opener, Unopened};
 pub use sample::{Sample, Sampling, Stamp};
 pub use sealer::Sealer;
 use serde::{Deserialize, Serialize};
@@ -71,7 +68,8 @@ impl SealedContribution {
         statement(origin, self.manifest.name(site), self.keyring, &self.parts)
     }
 
-    pub(crate) fn cover(&self) -> Cover {
+    /// What the other sites are sent of it.
+    pub fn cover(&self) -> Cover {
         Cover {
             remainder: self.manifest.remainder(),
             parts: self.parts.clone(),

@@ -12,7 +12,7 @@ use crate::model::{member_name, version_name};
 use crate::{Contribution, Digest, MemberReport, Parcel, Parcels, Part, SiteId, Version};
 
 /// The covers of a version's contributions.
-pub(crate) type Covers = BTreeMap<SiteId, Arc<Cover>>;
+pub type Covers = BTreeMap<SiteId, Arc<Cover>>;
 
 /// What a site makes its model of.
 #[derive(Clone, Debug, Default)]
@@ -46,7 +46,7 @@ impl Members {
 
 /// Why a version cannot be served.
 #[derive(Debug, PartialEq, Eq)]
-pub(crate) enum Unopened {
+pub enum Unopened {
     /// It may be honest, but it needs something that the site lacks. A later version will not.
     Early,
     /// No honest hub sends this.
@@ -106,7 +106,7 @@ fn open_part(sender_key: &Key, part: &SealedPart, sealed: &[u8]) -> Option<Part>
 /// Holds the last version that it opened and no part of any other, so that the next costs only what
 /// has changed.
 #[derive(Default)]
-pub(crate) struct Opener {
+pub struct Opener {
     senders: BTreeMap<SiteId, Sender>,
     contributions: Vec<(SiteId, Digest)>,
     own: Option<Arc<Contribution>>,
@@ -115,7 +115,7 @@ pub(crate) struct Opener {
 
 impl Opener {
     /// Takes in the sender keys that the next versions need.
-    pub(crate) fn learn(&mut self, own: Credentials, copies: Vec<(SiteId, Option<KeyCopy>)>) {
+    pub fn learn(&mut self, own: Credentials, copies: Vec<(SiteId, Option<KeyCopy>)>) {
         for (site, copy) in copies {
             let Some(copy) = copy else {
                 self.senders.remove(&site);
@@ -135,12 +135,13 @@ impl Opener {
     }
 
     /// Each hospital whose sender key it has, and the keyring that the key is from.
-    pub(crate) fn keyrings(&self) -> impl Iterator<Item = (SiteId, Hash)> {
+    pub fn keyrings(&self) -> impl Iterator<Item = (SiteId, Hash)> {
         let senders = self.senders.iter();
         senders.map(|(&site, sender)| (site, sender.keyring))
     }
 
-    pub(crate) fn with_keys_only(self) -> Self {
+    /// Forgets everything but the other sites' keys.
+    pub fn with_keys_only(self) -> Self {
         Self {
             senders: self.senders,
             ..Self::default()
@@ -149,7 +150,7 @@ impl Opener {
 
     /// Opens a version whose name is known to be in the ledger. `others` are the hospitals that
     /// belong, and `made` finds the site's own recent contributions by name.
-    pub(crate) fn open(
+    pub fn open(
         &mut self,
         own: Credentials,
         version: &Version,
@@ -217,18 +218,18 @@ impl Opener {
     }
 
     /// The site's own contribution to the version.
-    pub(crate) fn own(&self) -> Option<&Arc<Contribution>> {
+    pub fn own(&self) -> Option<&Arc<Contribution>> {
         self.own.as_ref()
     }
 
     /// The version's members that have yet to arrive.
-    pub(crate) fn missing(&self) -> impl Iterator<Item = Parcel> {
+    pub fn missing(&self) -> impl Iterator<Item = Parcel> {
         let parts = self.opened.values().flat_map(|opened| opened.missing());
         parts.filter_map(SealedPart::parcel)
     }
 
     /// Opens those of `parcels` that the version lists.
-    pub(crate) fn take_in(&mut self, parcels: &Parcels) {
+    pub fn take_in(&mut self, parcels: &Parcels) {
         for site in parcels.keys().map(|parcel| parcel.site).sorted().dedup() {
             if let Some(opened) = self.opened.get_mut(&site) {
                 Arc::make_mut(opened).open_parts(parcels);
@@ -237,7 +238,7 @@ impl Opener {
     }
 
     /// As much of the version as has arrived.
-    pub(crate) fn members(&self) -> Members {
+    pub fn members(&self) -> Members {
         let mut members = Members {
             contributions: self.contributions.clone(),
             own: self.own.clone(),

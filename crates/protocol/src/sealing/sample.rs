@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Credentials, Keyring, KeyringTree, Opener, SealedContribution, Sealer};
 use crate::model::version_name;
-use crate::{Contribution, Digest, LogIndex, Parcel, Part, SiteId, State, Version, encoded_bytes};
+use crate::{Contribution, Digest, LogIndex, Parcel, Part, SiteId, Version, encoded_bytes};
 
 /// What a member or a copy of a key counts for besides its bytes. However short it is, its reader
 /// must hash it.
@@ -23,22 +23,10 @@ const PART_OVERHEAD_BYTES: usize = 1 << 10;
 pub struct Stamp {
     /// The name of the candidate's model spec.
     pub candidate: Digest,
-    pub(crate) epoch: u32,
+    /// The epoch that the site was in.
+    pub epoch: u32,
     /// The sample owes nothing to the site's pending erasures up to here.
-    pub(crate) applied: LogIndex,
-}
-
-impl Stamp {
-    /// Whether a sample of `site` with this stamp is of the candidate, and owes nothing to any
-    /// patient whose erasure the ledger has accepted.
-    pub fn is_clean(&self, state: &State, site: SiteId) -> bool {
-        let candidate = state.plans().candidate.as_ref();
-        candidate.is_some_and(|plan| plan.spec.name() == self.candidate)
-            && state.belongs(site)
-            && state.knows_roster(site)
-            && self.epoch == state.epoch()
-            && self.applied >= state.erasures().last_erasure(site)
-    }
+    pub applied: LogIndex,
 }
 
 /// The candidate's contribution, sealed like one that serves.
@@ -63,7 +51,8 @@ impl Sample {
         bytes + parts * PART_OVERHEAD_BYTES <= Self::BYTES_MAX
     }
 
-    pub(crate) fn seal(
+    /// Seals `contribution` so that only `readers` can open it.
+    pub fn seal(
         own: Credentials,
         readers: BTreeMap<SiteId, VerifyingKey>,
         stamp: Stamp,
@@ -80,7 +69,7 @@ impl Sample {
     }
 
     /// The contribution's name and its shared members, if `site` signed it and it opens.
-    pub(crate) fn open(
+    pub fn open(
         self,
         own: Credentials,
         site: SiteId,

@@ -46,7 +46,7 @@ impl Sealer {
     }
 
     /// Whether its key is for exactly these hospitals.
-    pub(crate) fn is_for(&self, readers: &BTreeMap<SiteId, VerifyingKey>) -> bool {
+    pub fn is_for(&self, readers: &BTreeMap<SiteId, VerifyingKey>) -> bool {
         self.readers == *readers
     }
 

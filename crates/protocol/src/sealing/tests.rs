@@ -6,10 +6,8 @@ use std::sync::Arc;
 use ed25519_dalek::SigningKey;
 
 use super::*;
-use crate::governance::Governance;
 use crate::model::{member_key, version_name};
-use crate::site::Settings;
-use crate::{Contribution, Incarnation, Parcel, Parcels, Part, Parts, Version};
+use crate::{Contribution, Parcel, Parcels, Part, Parts, Signer, Version};
 
 const SPEC: Digest = Digest([7; 32]);
 
@@ -17,18 +15,31 @@ fn key(site: u16) -> SigningKey {
     SigningKey::from_bytes(&[site as u8; 32])
 }
 
-pub(crate) fn settings(site: u16) -> Settings {
+struct Settings {
+    site: SiteId,
+    signer: Signer,
+    identity: SigningKey,
+    secret: [u8; 32],
+}
+
+impl Settings {
+    fn credentials(&self) -> Credentials<'_> {
+        Credentials {
+            site: self.site,
+            origin: "test",
+            signer: &self.signer,
+            identity: &self.identity,
+            secret: &self.secret,
+        }
+    }
+}
+
+fn settings(site: u16) -> Settings {
     Settings {
-        incarnation: Incarnation {
-            site: SiteId(site),
-            run: 0,
-        },
-        origin: "test".into(),
+        site: SiteId(site),
         signer: Box::new(key(site)),
-        identity: Box::new(key(site)),
-        founding: Governance::new("test", &[], None, Digest::default()),
+        identity: key(site),
         secret: [100 + site as u8; 32],
-        lease_ms: 1,
     }
 }
 
@@ -38,7 +49,7 @@ fn hospitals(sites: &[u16]) -> BTreeMap<SiteId, VerifyingKey> {
 }
 
 /// The first of the `shared` parts is its base.
-pub(crate) fn contribution(site: u16, shared: &[&'static str]) -> Arc<Contribution> {
+fn contribution(site: u16, shared: &[&'static str]) -> Arc<Contribution> {
     let parts = Parts {
         shared: shared.iter().map(|&text| Part::new(text)).collect(),
         home: vec![Part::new("stays at home")],

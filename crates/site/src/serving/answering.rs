@@ -6,8 +6,8 @@ use arc_swap::ArcSwapOption;
 use tamsin_learn::Model;
 use tamsin_learn::worth::Worth;
 use tamsin_node::lease_clock;
-use tamsin_protocol::site::Site as Rules;
 use tamsin_protocol::{Digest, LogIndex, Millis};
+use tamsin_site_rules::Site as Rules;
 
 use super::leased::{Lease, Leased, live};
 use crate::combining::LeftOut;

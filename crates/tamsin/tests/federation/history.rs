@@ -9,9 +9,8 @@ use serde_json::json;
 use tamsin_node::link::Listener;
 use tamsin_node::wire::{self, Inbox};
 use tamsin_node::{HubConfig, Node};
-use tamsin_protocol::{
-    Genesis, SignedConfiguration, SignedHead, Signer, State, ToHub, ToSite, Welcome,
-};
+use tamsin_protocol::{Genesis, SignedConfiguration, SignedHead, Signer, ToHub, ToSite, Welcome};
+use tamsin_state::State;
 use tamsin_testbed::{Cluster, PATIENCE, Spec, eventually};
 use tamsin_transparency::{Hash, Head, Tree, leaf_hash};
 use tokio::sync::mpsc;

@@ -6,17 +6,20 @@ use std::sync::Arc;
 use ed25519_dalek::SigningKey;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tamsin_hub_rules as hub;
+use tamsin_hub_rules::{Hub, Write};
 use tamsin_node::Trust;
 use tamsin_proof::{Certificate, Content, Evidence, ProofTask, Prover, Signed};
 use tamsin_protocol::governance::{Approval, Attachment, Change, Governance};
 use tamsin_protocol::holding::{Load, RowHash};
-use tamsin_protocol::hub::{self, Hub, Write};
-use tamsin_protocol::site::{self, ClientRequest, Disk, Site};
 use tamsin_protocol::{
     Call, ConfigChange, Contribution, Digest, Entry, Genesis, Hello, Holding, Incarnation, Layout,
-    Millis, ModelSpec, Parts, Pseudonym, Purge, Query, ReceiptKey, ShardHead, SiteId, State,
-    Ticket, ToHub, ToSite, TrainingPlan, Wanted,
+    Millis, ModelSpec, Parts, Pseudonym, Purge, Query, ReceiptKey, ShardHead, SiteId, Ticket,
+    ToHub, ToSite, TrainingPlan, Wanted,
 };
+use tamsin_site_rules as site;
+use tamsin_site_rules::{ClientRequest, Disk, Site};
+use tamsin_state::State;
 
 use crate::Target;
 
@@ -102,7 +105,7 @@ impl Hubs {
             signer: Box::new(key(0)),
             restored: false,
             receipt_key: ReceiptKey([1; 32]),
-            allowance: hub::Allowance::DEFAULT,
+            allowance: tamsin_protocol::Allowance::DEFAULT,
         };
         let mut leader = Hub::new(settings, follower.clone(), 0);
         leader.vouch(1);

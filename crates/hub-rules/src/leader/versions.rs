@@ -1,0 +1,86 @@
+//! Sends each site the newest version, as soon as its link has room, and asks sites for their members.
+
+use tamsin_protocol::{Millis, SiteId, ToSite};
+use tamsin_state::State;
+
+use super::LeaderState;
+use crate::output::Output;
+use crate::settings::GRACE_MS;
+
+impl LeaderState {
+    /// A version has just been published.
+    pub(super) fn announce_version(
+        &mut self,
+        state: &State,
+        outputs: &mut Vec<Output>,
+        now: Millis,
+    ) {
+        let bytes = self.slots.published(state);
+        for (site, _) in state.members() {
+            self.tell_version(state, outputs, site);
+        }
+        let listening = self.sessions.iter().filter(|&(&site, session)| {
+            let is_heard = self.slots.silence_ms(now, site) < GRACE_MS;
+            session.is_welcomed() && state.belongs(site) && is_heard
+        });
+        let (sites, log_index) = (listening.count(), state.last_index());
+        self.slots.pace.sent(now, log_index, sites, sites * bytes);
+    }
+
+    /// Sends `site` the newest version, now or in its [turn](crate::fan_out).
+    pub(super) fn tell_version(&mut self, state: &State, outputs: &mut Vec<Output>, site: SiteId) {
+        self.fan_out.enqueue(site);
+        self.send_versions(state, outputs);
+    }
+
+    pub(super) fn send_versions(&mut self, state: &State, outputs: &mut Vec<Output>) {
+        while let Some(site) = self.fan_out.next_site() {
+            self.send_version(state, outputs, site);
+        }
+    }
+
+    /// Sends what the site lacks of the newest version, after its copies of any new keys.
+    fn send_version(&mut self, state: &State, outputs: &mut Vec<Output>, site: SiteId) {
+        if state.is_halted() || !state.belongs(site) {
+            return;
+        }
+        let session = self.sessions.get_mut(&site);
+        let session = session.filter(|session| session.is_welcomed());
+        let Some(update) =
+            session.and_then(|session| session.versions.next_update(self.slots.current()?))
+        else {
+            return;
+        };
+        let log_index = update.version.log_index;
+        self.fan_out.note_sent(site, log_index, update.bytes);
+        let others = update.keyrings.iter().filter(|(maker, _)| *maker != site);
+        let copies: Vec<_> = others
+            .map(|(maker, keyring)| (*maker, keyring.copy_for(site)))
+            .collect();
+        if !copies.is_empty() {
+            self.tell(state, outputs, site, ToSite::Keys(copies));
+        }
+        if !update.reports.is_empty() {
+            let reports = ToSite::MemberReports(update.reports.clone());
+            self.tell(state, outputs, site, reports);
+        }
+        let provenance = self.head_proofs.provenance(state);
+        let provenance = provenance.expect("this version was published");
+        let message = ToSite::Version {
+            version: update.version.clone(),
+            provenance: Box::new(provenance),
+        };
+        self.tell(state, outputs, site, message);
+    }
+
+    /// Asks the sites that have made an offer in their session for the members that the leader lacks.
+    pub(super) fn fetch_members(&mut self, outputs: &mut Vec<Output>, now: Millis) {
+        for (&site, session) in &self.sessions {
+            if session.keyring.is_some()
+                && let Some(fetch) = self.slots.depot.next_fetch(now, site)
+            {
+                outputs.push(Output::Send(session.link, ToSite::Fetch(fetch)));
+            }
+        }
+    }
+}

@@ -1,0 +1,483 @@
+//! Sends the keepers the ledger's history in pages, and follows how much of it a quorum has saved.
+//!
+//! A site asks for its next page by saying that the last is on its disk. So a slow site has one page
+//! in flight at most, and a new leader goes on where the last one stopped. A site saves the ledger's
+//! head with each page. When only its head is wanted, as in a handover, it gets an empty page.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use itertools::Itertools;
+use tamsin_protocol::{
+    Bookmark, Event, Hello, LogIndex, Millis, Page, Precautions, Reach, ReceiptKey, SiteId, ToSite,
+};
+use tamsin_state::{Guard, KEEPERS_MAX, State, is_quorum, lease_witnesses, quorum_of};
+
+use super::continuity::Continuity;
+use super::pages::{PageLength, Pages};
+use super::spares::{self, PROMPT_MS, SPARE_WAIT_MS};
+use crate::settings::GRACE_MS;
+
+/// A site is not sound while it has failed to save a page for this long.
+const SAVING_MS: Millis = 3_000;
+/// The ledger is told this soon that a quorum has saved a request. Most erasures complete sooner, and so
+/// need no entry for it.
+const NOTING_MS: Millis = 1_000;
+
+/// A point in the ledger's history: the copies up to `reach`, and a head of at least `size` entries.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Mark {
+    pub(super) size: LogIndex,
+    pub(super) reach: Reach,
+}
+
+impl Mark {
+    pub(super) fn covers(self, other: Self) -> bool {
+        self.size >= other.size && self.reach.covers(other.reach)
+    }
+}
+
+/// What the leader knows of one connected site's disk.
+#[derive(Default)]
+struct Saver {
+    /// How far the site has saved this history.
+    bookmark: Option<Bookmark>,
+    /// Whether it has asked for any page in this session.
+    takes_pages: bool,
+    /// Whether it waits for the page that follows its bookmark.
+    wants_page: bool,
+    /// The end of the page that it has yet to save, and since when it has had one to save.
+    unsaved: Option<(Bookmark, Millis)>,
+    page_length: PageLength,
+    began_at: Millis,
+    heard_at: Millis,
+    /// Since when it has been a [spare](spares) with a long page to come.
+    spare_since: Option<Millis>,
+    /// Whether it must save a head before a survey can count it again.
+    needs_head: bool,
+    /// The end of the history when its session began. It cannot have saved more in any earlier one.
+    reach_at_hello: Reach,
+    /// Whether it has joined the federation, and held nobody yet when its session began.
+    is_newcomer: bool,
+    /// For a site that is no keeper: how far all the keepers must be before it may drop its copies.
+    drops_at: Option<Reach>,
+    has_dropped: bool,
+}
+
+impl Saver {
+    fn saved(&self) -> Mark {
+        let mark = |Bookmark { head, reach }| Mark {
+            size: head.size,
+            reach,
+        };
+        self.bookmark.map(mark).unwrap_or_default()
+    }
+}
+
+pub(crate) struct Keeping {
+    savers: BTreeMap<SiteId, Saver>,
+    pages: Pages,
+    pub(crate) continuity: Continuity,
+    /// How far a quorum of keepers has saved the history.
+    pub(super) kept: Mark,
+    /// Whether `kept` covers all that an earlier leader may have reported.
+    has_inherited: bool,
+    /// How many entries the ledger had when this leader took office.
+    inherited_size: LogIndex,
+    /// Since when `kept` has had requests that the ledger does not know to be saved.
+    unnoted_since: Option<Millis>,
+    /// See [`Precautions::waits_for_all_sites`].
+    waits_for_all_sites: bool,
+}
+
+impl Keeping {
+    pub(crate) fn new(
+        state: &State,
+        now: Millis,
+        key: ReceiptKey,
+        precautions: &Precautions,
+    ) -> Self {
+        let (size, reach) = state.noted_as_saved().unwrap_or_default();
+        Self {
+            savers: BTreeMap::new(),
+            pages: Pages::new(key),
+            continuity: Continuity::new(state, now),
+            kept: Mark { size, reach },
+            has_inherited: false,
+            inherited_size: state.last_index(),
+            unnoted_since: None,
+            waits_for_all_sites: precautions.waits_for_all_sites,
+        }
+    }
+
+    pub(crate) fn begin_session(&mut self, state: &State, now: Millis, hello: &Hello) {
+        let saver = Saver {
+            began_at: now,
+            needs_head: hello.may_have_forgotten || hello.is_unwitnessed(),
+            reach_at_hello: state.reach(),
+            is_newcomer: state.is_newcomer(hello.incarnation.site),
+            ..Saver::default()
+        };
+        self.savers.insert(hello.incarnation.site, saver);
+    }
+
+    pub(crate) fn end_session(&mut self, site: SiteId) {
+        self.savers.remove(&site);
+        self.continuity.end_session(site);
+    }
+
+    pub(crate) fn hear(&mut self, now: Millis, site: SiteId) {
+        if let Some(saver) = self.savers.get_mut(&site) {
+            saver.heard_at = now;
+        }
+    }
+
+    /// `site` has saved its copies up to `bookmark`, and asks for the next page.
+    pub(crate) fn note(
+        &mut self,
+        state: &State,
+        now: Millis,
+        site: SiteId,
+        bookmark: Option<Bookmark>,
+    ) {
+        if let Some(saver) = self.savers.get_mut(&site) {
+            saver.bookmark = bookmark.filter(|bookmark| state.has_bookmark(bookmark));
+            if let Some((_, since)) = saver.unsaved.take_if(|(end, _)| Some(*end) == bookmark) {
+                saver.page_length.note_saved(now.saturating_sub(since));
+            }
+            if saver.unsaved.is_some() {
+                // It is not sound until it has saved a page, so it gets one even without news.
+                (saver.needs_head, saver.has_dropped) = (true, false);
+            }
+            (saver.takes_pages, saver.wants_page) = (true, true);
+        }
+    }
+
+    /// How far `site` is known to have saved the history.
+    pub(super) fn saved_by(&self, site: SiteId) -> Mark {
+        self.savers.get(&site).map(Saver::saved).unwrap_or_default()
+    }
+
+    /// Whether `site` is no keeper, or has every copy that it may have been counted for.
+    pub(crate) fn has_caught_up(&self, state: &State, site: SiteId) -> bool {
+        let has_all = |saver: &Saver| saver.saved().reach.covers(saver.reach_at_hello);
+        !state.keepers().contains(&site) || self.savers.get(&site).is_some_and(has_all)
+    }
+
+    /// Whether a recovery may count on `site` to have lost no copies. A newcomer need not fetch the
+    /// history first if a quorum has that without it, since it is then like any keeper that lags.
+    pub(crate) fn may_vouch_for_copies(&self, state: &State, site: SiteId) -> bool {
+        let is_not_needed = |newcomer: &Saver| {
+            let has_all = |keeper| self.saved_by(keeper).reach.covers(newcomer.reach_at_hello);
+            is_quorum(state.keepers(), |keeper| {
+                state.belongs(keeper) && has_all(keeper)
+            })
+        };
+        let newcomer = self.savers.get(&site).filter(|saver| saver.is_newcomer);
+        self.has_caught_up(state, site) || newcomer.is_some_and(is_not_needed)
+    }
+
+    /// Whether `site` is connected, has been heard lately, and saves the pages that it is sent.
+    pub(crate) fn is_sound(&self, now: Millis, site: SiteId) -> bool {
+        self.savers.get(&site).is_some_and(|saver| {
+            let is_stuck = |(_, since)| now >= since + SAVING_MS;
+            saver.takes_pages
+                && now < saver.heard_at + GRACE_MS
+                && !saver.unsaved.is_some_and(is_stuck)
+        })
+    }
+
+    /// Whether the hub may have been resumed with its memory, and some member may have entries that it has
+    /// lost. No session outlasts a resumption, so that is ruled out once all are heard after the newest began.
+    pub(crate) fn may_be_resumed(&self, state: &State) -> bool {
+        let newest = self.savers.values().map(|saver| saver.began_at).max();
+        let heard_at = |site| Some(self.savers.get(&site)?.heard_at);
+        let mut members = state.governance().membership().present();
+        newest.is_none() || members.any(|site| heard_at(site) < newest)
+    }
+
+    /// Whether the former guard has saved the naming of the current one.
+    ///
+    /// Those of its members that have not been removed are enough if they are half of it, since every
+    /// survey and every recovery then hears one of them. If every survey hears every member, they are
+    /// enough however few.
+    pub(super) fn is_handed_over(&self, state: &State) -> bool {
+        let guards = state.guards();
+        let has_naming = |site| self.saved_by(site).size >= guards.named_at;
+        guards.former.as_ref().is_none_or(|former| {
+            let remaining = former.members.iter().filter(|&&site| state.belongs(site));
+            let counted = former.members.len() + former.doubtfully_removed.len();
+            let are_enough = self.waits_for_all_sites || 2 * remaining.clone().count() >= counted;
+            let mut words = remaining.map(|&site| has_naming(site));
+            former.has_quorum(has_naming) || (are_enough && words.all_equal_value() == Ok(true))
+        })
+    }
+
+    /// The former guard, if too few of it are sound for the handover to end.
+    pub(crate) fn failing_former_guard<'s>(
+        &self,
+        state: &'s State,
+        now: Millis,
+    ) -> Option<&'s Guard> {
+        let former = state.guards().former.as_ref()?;
+        let may_end =
+            self.is_handed_over(state) || former.has_quorum(|site| self.is_sound(now, site));
+        (!may_end).then_some(former)
+    }
+
+    /// Works out how far a quorum has come. Each count is taken by itself, since each copy and each
+    /// head needs some quorum, and not all the same one.
+    pub(crate) fn advance(&mut self, state: &State) {
+        let (is_handed_over, savers) = (self.is_handed_over(state), &self.savers);
+        let heard_at = |site| Some(savers.get(&site)?.heard_at);
+        self.continuity.advance(state, is_handed_over, heard_at);
+        if state.keepers().is_empty() || !is_handed_over {
+            return;
+        }
+        let keepers = state.keepers().iter().filter(|&&site| state.belongs(site));
+        let saved = keepers.map(|&site| self.saved_by(site)).collect_vec();
+        let quorum = quorum_of(state.keepers());
+        let has_caught_up = |site| state.belongs(site) && self.has_caught_up(state, site);
+        self.has_inherited = self.has_inherited || is_quorum(state.keepers(), has_caught_up);
+        let kept = self.kept;
+        let furthest = |count: fn(&Mark) -> usize| {
+            let mut counts = saved.iter().map(count).sorted().rev();
+            counts.nth(quorum - 1).unwrap_or(0).max(count(&kept))
+        };
+        let size = furthest(|mark| mark.size as usize) as LogIndex;
+        self.kept = Mark {
+            size: size.max(state.guards().named_at),
+            reach: Reach {
+                links: furthest(|mark| mark.reach.links),
+                requests: furthest(|mark| mark.reach.requests),
+                completions: furthest(|mark| mark.reach.completions),
+            },
+        };
+    }
+
+    /// The sites that have long had no lease for want of keepers, each with those that are missing.
+    pub(crate) fn overdue_sessions(
+        &self,
+        state: &State,
+        now: Millis,
+    ) -> impl Iterator<Item = (SiteId, Vec<SiteId>)> {
+        self.continuity.overdue(now).map(move |(site, since)| {
+            let former = self.failing_former_guard(state, now).into_iter();
+            let is_missing = |keeper: &SiteId| {
+                self.savers
+                    .get(keeper)
+                    .is_none_or(|saver| saver.heard_at < since)
+            };
+            let members = &state.guards().current.members;
+            let lacks_members = is_quorum(state.keepers(), |site| !is_missing(&site))
+                && is_quorum(members, |site| is_missing(&site));
+            let needed = former
+                .flat_map(|guard| &guard.keepers)
+                .chain(if lacks_members {
+                    members
+                } else {
+                    state.keepers()
+                });
+            (
+                site,
+                needed
+                    .copied()
+                    .filter(is_missing)
+                    .sorted()
+                    .dedup()
+                    .collect(),
+            )
+        })
+    }
+
+    /// The size of the newest head that a quorum has saved.
+    pub(crate) fn kept_size(&self) -> LogIndex {
+        self.kept.size
+    }
+
+    /// The event that tells later leaders how far a quorum has come, if that would let them report more,
+    /// or defend what was reported of an open erasure.
+    pub(crate) fn note_for_successors(&mut self, state: &State, now: Millis) -> Option<Event> {
+        let Mark { size, reach } = self.kept;
+        let noted = state.noted_as_saved().map(|(_, reach)| reach);
+        let has_requests = noted.is_some_and(|noted| noted.requests < reach.requests);
+        self.unnoted_since = has_requests.then(|| self.unnoted_since.unwrap_or(now));
+        let is_news = noted
+            .is_none_or(|noted| noted.links < reach.links || noted.completions < reach.completions)
+            || self
+                .unnoted_since
+                .is_some_and(|since| now >= since + NOTING_MS);
+        let is_due = self.has_inherited && is_news && state.has_three_hospitals();
+        self.unnoted_since.take_if(|_| is_due);
+        is_due.then_some(Event::Saved { size, reach })
+    }
+
+    /// The same for the entry that halts the ledger, after which nobody could say how far that was.
+    pub(crate) fn note_before_halt(&self, state: &State) -> Option<Event> {
+        let Mark { size, reach } = self.kept;
+        let (noted_size, _) = state.noted_as_saved().unwrap_or_default();
+        (size > noted_size).then_some(Event::Saved { size, reach })
+    }
+
+    /// The first entry whose completions a quorum may lack. Nothing until a quorum or the ledger has said
+    /// how far that is, and nothing if there are too few hospitals for replies to need one.
+    pub(crate) fn first_unsaved_completion(&self, state: &State) -> Option<LogIndex> {
+        let is_known = self.has_inherited || state.noted_as_saved().is_some();
+        (is_known && state.has_three_hospitals())
+            .then(|| state.first_completion_beyond(self.kept.size, self.kept.reach))
+    }
+
+    /// Whether an earlier leader may have reported a completion that this one takes for unsaved.
+    pub(crate) fn may_understate(&self, state: &State) -> bool {
+        !self.has_inherited
+            && self.kept.reach.completions < state.reach().completions
+            && self.first_unsaved_completion(state).is_some()
+    }
+
+    /// The [`Self::kept_size`], as far as a change of the lease may rely on it. A longer lease must be known to so many
+    /// hospitals that a recovery can tell whether it has heard one of them.
+    pub(crate) fn kept_size_for_lease(&self, state: &State) -> LogIndex {
+        if state.lease_ms() == state.granted_lease_ms() {
+            return self.kept.size;
+        }
+        let saved_size = |site| self.saved_by(site).size;
+        let members = state.governance().membership().present();
+        let mut sizes = members.map(saved_size).sorted().rev();
+        let witnessed = sizes.nth(lease_witnesses(sizes.len()) - 1).unwrap_or(0);
+        let unaware = state.may_count_two_members().map(saved_size);
+        unaware.fold(self.kept.size.min(witnessed), LogIndex::min)
+    }
+
+    /// How far `site` has been sent the history, if it saves its pages promptly.
+    fn sent_to_prompt(&self, now: Millis, site: SiteId) -> Option<Reach> {
+        let saver = self
+            .savers
+            .get(&site)
+            .filter(|_| self.is_sound(now, site))?;
+        match saver.unsaved {
+            Some((end, since)) => (now < since + PROMPT_MS).then_some(end.reach),
+            None => Some(saver.saved().reach),
+        }
+    }
+
+    fn choose_spares(&mut self, state: &State, now: Millis) {
+        for &site in state.keepers() {
+            let page = (self.saved_by(site).reach, state.reach());
+            let sent_to = |keeper| self.sent_to_prompt(now, keeper);
+            // Until a keeper has caught up it cannot vouch for its disk, so a newcomer must not wait.
+            let may_wait = self.has_caught_up(state, site)
+                && spares::may_wait(site, page, state.keepers(), sent_to);
+            if let Some(saver) = self.savers.get_mut(&site) {
+                saver.spare_since = may_wait.then(|| saver.spare_since.unwrap_or(now));
+            }
+        }
+    }
+
+    /// The pages to send now. The keepers that are furthest go first, since replies wait for them.
+    pub(crate) fn due_pages(&mut self, state: &State, now: Millis) -> Vec<(SiteId, ToSite)> {
+        self.choose_spares(state, now);
+        let (guards, end) = (state.guards(), state.reach());
+        let keepers = state.keepers();
+        let at_keepers = Vec::from_iter(keepers.iter().map(|&site| self.saved_by(site).reach));
+        // A later history could number its era no higher than this one, if it lost that era's start unseen.
+        let is_era_unsaved = state.has_three_hospitals()
+            && self.kept.size.max(self.inherited_size) < state.era_began_at()
+            && !is_quorum(keepers, |site| {
+                self.saved_by(site).size >= state.era_began_at()
+            });
+        let mut due = Vec::new();
+        for (&site, saver) in &mut self.savers {
+            // A handover may need the head of any site.
+            let may_wait = |since| guards.former.is_none() && now < since + SPARE_WAIT_MS;
+            if !saver.wants_page || saver.spare_since.is_some_and(may_wait) {
+                continue;
+            }
+            let saved = saver.saved();
+            let belongs = state.belongs(site);
+            let content = if belongs && keepers.contains(&site) {
+                (saver.drops_at, saver.has_dropped) = (None, false);
+                let has_news = saved.reach != end || saved.size < guards.decided_at;
+                let needs_head =
+                    saver.needs_head || saved.size < guards.decided_at.max(state.era_began_at());
+                // A keeper that has lost copies gets those at once.
+                match is_era_unsaved && saved.reach.covers(saver.reach_at_hello) {
+                    true => needs_head.then_some(Content::Head),
+                    false => (has_news || saver.needs_head).then_some(Content::Copies),
+                }
+            } else if guards.former.is_some() {
+                // A hospital that was just removed may be needed for the former guard's quorum.
+                (saved.size < guards.named_at).then_some(Content::Head)
+            } else if state.lease_changed_at() > Some(saved.size)
+                && state.may_count_two_members().contains(&site)
+            {
+                Some(Content::Head)
+            } else if keepers.is_empty() || !belongs {
+                None
+            } else {
+                let drops_at = *saver.drops_at.get_or_insert(end);
+                let may_drop = !saver.has_dropped
+                    && keepers.len() == KEEPERS_MAX
+                    && at_keepers.iter().all(|reach| reach.covers(drops_at));
+                let head = saver.needs_head.then_some(Content::Head);
+                may_drop.then_some(Content::Relief).or(head)
+            };
+            due.extend(content.map(|content| (site, saver, content)));
+        }
+        due.sort_by_key(|(_, saver, _)| Reverse(saver.saved().reach));
+
+        let (mut messages, mut may_seal) = (Vec::new(), true);
+        for (site, saver, content) in due {
+            if content == Content::Relief {
+                (saver.bookmark, saver.has_dropped) = (None, true);
+            }
+            let start = saver.saved().reach;
+            let (copies, reach) = match content {
+                Content::Copies => {
+                    self.pages
+                        .after(state, start, &mut saver.page_length, &mut may_seal)
+                }
+                Content::Head | Content::Relief => (Vec::new(), start),
+            };
+            if content == Content::Copies && reach == start && start != end {
+                continue;
+            }
+            let head = state.head();
+            let page = Box::new(Page {
+                after: saver.bookmark,
+                next: Bookmark { head, reach },
+                is_last: reach == end,
+                copies,
+            });
+            let since = saver.unsaved.map_or(now, |(_, since)| since);
+            saver.unsaved = Some((page.next, since));
+            (saver.wants_page, saver.needs_head) = (false, false);
+            let replaces_all = content == Content::Relief;
+            messages.push((site, ToSite::Page { page, replaces_all }));
+        }
+        if may_seal {
+            self.seal_ahead(state);
+        }
+        messages
+    }
+
+    fn seal_ahead(&mut self, state: &State) {
+        for site in state.keepers() {
+            if let Some((end, _)) = self.savers.get(site).and_then(|saver| saver.unsaved)
+                && self.pages.seal_ahead(state, end.reach)
+            {
+                return;
+            }
+        }
+    }
+}
+
+/// What a page is for.
+#[derive(Clone, Copy, PartialEq)]
+enum Content {
+    /// A keeper's next copies, if there are any.
+    Copies,
+    /// Only the head.
+    Head,
+    /// The site is no keeper, and every keeper has all that it may have. It drops its copies.
+    Relief,
+}

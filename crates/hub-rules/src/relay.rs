@@ -1,0 +1,312 @@
+//! What a hub keeps of contributions: their covers, which it lines up and passes on.
+
+use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use tamsin_protocol::sealing::{Cover, CoverChange, Keyring, KeyringTree, SealedContribution};
+use tamsin_protocol::{
+    Budget, Digest, Layout, LogIndex, Manifest, MemberReport, Presence, ShardHead, SiteId, Slot,
+    SlotUpdate, VersionUpdate, encoded_bytes, version_name,
+};
+
+/// About what a version's provenance, and the head that it rests on, add to it.
+const PROOF_BYTES: usize = 700;
+
+/// A contribution that owes nothing to its site's pending erasures up to `applied`.
+pub(super) struct Offer {
+    pub(super) applied: LogIndex,
+    /// The same, but for the patients who have a [reprieve](tamsin_protocol::Reprieve).
+    pub(super) taken_in: LogIndex,
+    pub(super) name: Digest,
+    pub(super) manifest: Manifest,
+    /// What a hub can see of its members' cost. The room for a base is not charged.
+    pub(super) cost: Budget,
+    /// Whether every shard has all its slices.
+    pub(super) is_whole: bool,
+    sealed: Arc<Sealed>,
+    report: Option<Arc<MemberReport>>,
+    /// Whether it reaches the readers of this generation.
+    reaches: Cell<Option<(u64, bool)>>,
+}
+
+impl Offer {
+    /// Nothing if no honest site could have sent it.
+    pub(super) fn new(
+        site: SiteId,
+        applied: LogIndex,
+        taken_in: LogIndex,
+        contribution: &SealedContribution,
+        keyring: Arc<KeyringTree>,
+    ) -> Option<Self> {
+        let (manifest, cover) = (&contribution.manifest, contribution.cover());
+        let name = manifest.name(site);
+        // Sites would blame the hub for any of these, and stop serving.
+        let is_possible = manifest.is_possible()
+            && contribution.keyring == keyring.root
+            && cover.is_possible(site)
+            && cover.parcels().count() <= manifest.shards.len()
+            && cover.name(site, manifest.spec) == name;
+        let bytes = contribution.relayed_bytes();
+        let outline = Arc::new(CoverOutline {
+            fingerprint: cover.fingerprint(site, keyring.root),
+            keyring: Keyring::fingerprint(site, keyring.root),
+            parts: cover.part_fingerprints(),
+        });
+        let are_whole =
+            |heads: &[ShardHead], slices| heads.iter().all(|head| head.slices == slices);
+        is_possible.then(|| Self {
+            applied,
+            taken_in,
+            name,
+            manifest: manifest.clone(),
+            cost: Budget::relaying(bytes.saturating_sub(Budget::BASE_BYTES)),
+            is_whole: are_whole(&manifest.shards, manifest.slices)
+                && are_whole(&manifest.base, Layout::BASE.slices),
+            sealed: Arc::new(Sealed {
+                cover,
+                keyring,
+                outline,
+            }),
+            report: None,
+            reaches: Cell::new(None),
+        })
+    }
+
+    /// Nothing if no honest site could have stated that.
+    pub(super) fn with_report(mut self, report: Option<MemberReport>) -> Option<Self> {
+        let fits = report.iter().all(|report| {
+            report.is_possible() && report.members_due as usize <= self.manifest.shards.len()
+        });
+        self.report = report.map(Arc::new);
+        fits.then_some(self)
+    }
+
+    pub(super) fn has_key_of(&self, other: &Self) -> bool {
+        self.sealed.keyring.root == other.sealed.keyring.root
+    }
+
+    /// How many bytes of its cover a site lacks, if that has the offer `before`.
+    pub(super) fn bytes_since(&self, before: Option<&Self>) -> usize {
+        let known = before.map_or(&[][..], |before| &before.sealed.outline.parts);
+        encoded_bytes(&self.sealed.change_from(known))
+    }
+
+    /// Whether every reader but `maker` has a copy of its key.
+    pub(super) fn reaches(&self, maker: SiteId, readers: &Readers) -> bool {
+        let known = self.reaches.get();
+        if let Some((_, reaches)) = known.filter(|&(of, _)| of == readers.generation) {
+            return reaches;
+        }
+        let mut others = readers.sites.iter().filter(|&&site| site != maker);
+        let reaches = others.all(|&site| self.sealed.keyring.reaches(site));
+        self.reaches.set(Some((readers.generation, reaches)));
+        reaches
+    }
+}
+
+/// The hospitals that must be able to open an offer.
+#[derive(Default)]
+pub(super) struct Readers {
+    /// In order.
+    sites: Vec<SiteId>,
+    /// Counts their changes, so that an offer is checked once for each and not at every step.
+    generation: u64,
+}
+
+impl Readers {
+    pub(super) fn set(&mut self, sites: Vec<SiteId>) {
+        self.generation += u64::from(self.sites != sites);
+        self.sites = sites;
+    }
+
+    pub(super) fn has(&self, site: SiteId) -> bool {
+        self.sites.binary_search(&site).is_ok()
+    }
+
+    pub(super) fn count(&self) -> usize {
+        self.sites.len()
+    }
+}
+
+/// All that is relayed of an offer along with a version.
+struct Sealed {
+    cover: Cover,
+    keyring: Arc<KeyringTree>,
+    outline: Arc<CoverOutline>,
+}
+
+impl Sealed {
+    fn change_from(&self, known_parts: &[Digest]) -> CoverChange {
+        self.cover.change_from(&self.outline.parts, known_parts)
+    }
+}
+
+/// Enough of a cover to tell how another differs from it.
+struct CoverOutline {
+    fingerprint: Digest,
+    keyring: Digest,
+    parts: Vec<Digest>,
+}
+
+/// Enough of a version to tell how a later one differs from it. It has nothing that was learned from
+/// patients, so it may be kept for a site that is behind.
+#[derive(Default)]
+pub(super) struct Outline {
+    log_index: LogIndex,
+    slots: BTreeMap<SiteId, (Presence, Option<Arc<CoverOutline>>)>,
+    reports: BTreeMap<SiteId, Arc<MemberReport>>,
+}
+
+/// A hospital's place in a version.
+pub(super) struct Place<'a> {
+    pub(super) site: SiteId,
+    pub(super) slot: Slot,
+    pub(super) offer: Option<&'a Offer>,
+    /// If not, the model lacks nothing without it.
+    pub(super) has_patients: bool,
+}
+
+/// What takes a site from what it has to a version.
+pub(super) struct Update {
+    pub(super) version: VersionUpdate,
+    /// The keyrings from which it needs its copies, each with the site that made it.
+    pub(super) keyrings: Vec<(SiteId, Arc<KeyringTree>)>,
+    /// See [`ToSite::MemberReports`](tamsin_protocol::ToSite::MemberReports).
+    pub(super) reports: Arc<[(SiteId, Option<MemberReport>)]>,
+    pub(super) bytes: usize,
+}
+
+/// A version, with all that sites need to open it.
+pub(super) struct Relay {
+    pub(super) name: Digest,
+    pub(super) spec: Digest,
+    pub(super) outline: Arc<Outline>,
+    contributions: BTreeMap<SiteId, Arc<Sealed>>,
+    /// By the log index of the version that each starts from. Most sites need the same one.
+    updates: BTreeMap<LogIndex, Arc<Update>>,
+}
+
+impl Relay {
+    /// The version of these slots, one for each hospital that belongs, in order.
+    pub(super) fn new(spec: Digest, slots: &[Place]) -> Self {
+        let offers = slots
+            .iter()
+            .filter_map(|place| Some((place.site, place.offer?)));
+        let outline = |place: &Place| {
+            let coverage = place.slot.coverage;
+            let presence = Presence {
+                site: place.site,
+                shards_serving: coverage.whole_shards + coverage.partial_shards,
+                shards_total: place.slot.shards,
+                share_serving: place.has_patients.then(|| coverage.share()),
+            };
+            let cover = place.offer.map(|offer| Arc::clone(&offer.sealed.outline));
+            (place.site, (presence, cover))
+        };
+        let report = |(site, offer): (SiteId, &Offer)| Some((site, offer.report.clone()?));
+        Self {
+            name: version_name(spec, offers.clone().map(|(_, offer)| offer.name)),
+            spec,
+            outline: Arc::new(Outline {
+                log_index: 0,
+                slots: slots.iter().map(outline).collect(),
+                reports: offers.clone().filter_map(report).collect(),
+            }),
+            contributions: offers
+                .map(|(site, offer)| (site, Arc::clone(&offer.sealed)))
+                .collect(),
+            updates: BTreeMap::new(),
+        }
+    }
+
+    pub(super) fn published_at(mut self, log_index: LogIndex) -> Self {
+        let outline = Arc::get_mut(&mut self.outline).expect("no site has been sent it yet");
+        outline.log_index = log_index;
+        self
+    }
+
+    /// Whether it has just this of `site`.
+    pub(super) fn has(&self, site: SiteId, offer: Option<&Offer>) -> bool {
+        let own = self.contributions.get(&site);
+        own.map(|sealed| sealed.outline.fingerprint)
+            == offer.map(|offer| offer.sealed.outline.fingerprint)
+            && self.outline.reports.get(&site) == offer.and_then(|offer| offer.report.as_ref())
+    }
+
+    /// Each contribution's maker, its cover, and that cover's fingerprint.
+    pub(super) fn covers(&self) -> impl Iterator<Item = (SiteId, &Cover, Digest)> {
+        let contributions = self.contributions.iter();
+        contributions.map(|(&site, sealed)| (site, &sealed.cover, sealed.outline.fingerprint))
+    }
+
+    /// For a site that was last sent `before`.
+    pub(super) fn update_since(&mut self, before: &Outline) -> Arc<Update> {
+        if let Some(update) = self.updates.get(&before.log_index) {
+            return Arc::clone(update);
+        }
+        let update = Arc::new(self.update(before, &BTreeSet::new()));
+        self.updates.insert(before.log_index, Arc::clone(&update));
+        update
+    }
+
+    /// For a site that begins its session with the covers and keys whose fingerprints are `held`.
+    pub(super) fn first_update(&self, held: &BTreeSet<Digest>) -> Arc<Update> {
+        Arc::new(self.update(&Outline::default(), held))
+    }
+
+    fn update(&self, before: &Outline, held: &BTreeSet<Digest>) -> Update {
+        let is_gone = |site: &SiteId| !self.outline.slots.contains_key(site);
+        let gone = before.slots.keys().copied().filter(is_gone);
+        let (mut slots, mut keyrings) = (Vec::from_iter(gone.map(SlotUpdate::Gone)), Vec::new());
+        for (site, &(presence, _)) in &self.outline.slots {
+            let slot_before = before.slots.get(site);
+            let cover_before = slot_before.and_then(|(_, cover)| cover.as_deref());
+            let has_presence = slot_before.is_some_and(|&(known, _)| known == presence);
+            let Some(sealed) = self.contributions.get(site) else {
+                let is_news = cover_before.is_some() || !has_presence;
+                slots.extend(is_news.then_some(SlotUpdate::Empty(presence)));
+                continue;
+            };
+            let fingerprint = sealed.outline.fingerprint;
+            if held.contains(&fingerprint)
+                || cover_before.is_some_and(|known| known.fingerprint == fingerprint)
+            {
+                slots.extend((!has_presence).then_some(SlotUpdate::Kept(presence)));
+                continue;
+            }
+            let keyring = sealed.outline.keyring;
+            if !held.contains(&keyring) && cover_before.is_none_or(|known| known.keyring != keyring)
+            {
+                keyrings.push((*site, Arc::clone(&sealed.keyring)));
+            }
+            let known_parts = cover_before.map_or(&[][..], |known| &known.parts);
+            let change = sealed.change_from(known_parts);
+            slots.push(SlotUpdate::Changed(presence, change));
+        }
+        let version = VersionUpdate {
+            log_index: self.outline.log_index,
+            name: self.name,
+            spec: self.spec,
+            slots: slots.into(),
+        };
+        let changed_report = |&site: &SiteId| {
+            let report = self.outline.reports.get(&site);
+            let is_news = report != before.reports.get(&site);
+            is_news.then(|| (site, report.map(Arc::as_ref).cloned()))
+        };
+        let reports: Arc<[_]> = self
+            .outline
+            .slots
+            .keys()
+            .filter_map(changed_report)
+            .collect();
+        let report_bytes: usize = reports.iter().map(encoded_bytes).sum();
+        Update {
+            bytes: encoded_bytes(&version) + report_bytes + PROOF_BYTES,
+            reports,
+            version,
+            keyrings,
+        }
+    }
+}

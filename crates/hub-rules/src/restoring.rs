@@ -1,0 +1,129 @@
+//! How the leader takes back the requests, links and completions that sites have receipts for.
+
+use std::collections::BTreeMap;
+
+use tamsin_protocol::{
+    Account, Completion, CompletionDetail, Event, Pseudonym, Receipt, SiteId, Subject,
+};
+
+use super::entry_builder::{EntryBuilder, Outcome};
+
+/// The account of the highest rank that one call has for each erasure.
+type Latest = BTreeMap<Pseudonym, Account>;
+
+impl EntryBuilder<'_> {
+    /// No receipt costs quota: hubs issued them, and the ledger takes each only once.
+    pub(super) fn restore(&mut self, site: SiteId, receipts: Vec<Receipt>) -> Outcome {
+        let (state, key) = (self.state, self.receipt_key);
+        let (mut accounts, mut links, mut completions) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut held, mut remarks, mut details) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut removed, mut holds) = (Vec::new(), state.fence_holds());
+        let (mut starts, mut rows, mut ended) = (BTreeMap::new(), Vec::new(), Vec::new());
+        let redeem = |receipt| key.redeem(receipt, state.governance().membership());
+        for subject in receipts.into_iter().filter_map(redeem) {
+            match subject {
+                Subject::Request(request) => accounts.push(Account::of_request(request, None)),
+                Subject::Attributed(request, origin) => {
+                    accounts.push(Account::of_request(request, Some(origin)));
+                }
+                Subject::Account(account) => accounts.push(account),
+                Subject::Link(link) => links.push(link),
+                Subject::Row(copy) => rows.push(copy),
+                Subject::RowsEnded(last) => ended.push(last),
+                Subject::Completion(completion) => completions.push(completion),
+                Subject::Detail(detail) => details.push(detail),
+                Subject::Held(pseudonym) => held.push(pseudonym),
+                Subject::Remark(remark) => remarks.push(remark),
+                Subject::RemovalKept(hospital) => removed.push(hospital),
+                Subject::FenceHolds(earlier) => holds = holds.join(earlier),
+                Subject::Enrolled(..) | Subject::FinalRoster(..) => {
+                    self.roster_copies.push(subject)
+                }
+                Subject::Start(start) => {
+                    let latest = starts.entry(start.site).or_insert(start);
+                    *latest = start.max(*latest);
+                }
+            }
+        }
+        starts.retain(|_, start| state.lacks_start(*start));
+        if !starts.is_empty() {
+            self.events
+                .push(Event::Starts(starts.into_values().collect()));
+        }
+        if holds != state.fence_holds() {
+            self.events.push(Event::EarlierFenceHolds(holds));
+        }
+        removed.retain(|&hospital| state.is_doubtfully_removed(hospital));
+        if !removed.is_empty() {
+            self.events.push(Event::RemovalsKept(removed));
+        }
+        held.retain(|&pseudonym| !state.was_ever_held(pseudonym));
+        if !held.is_empty() {
+            self.events.push(Event::WereHeld(held));
+        }
+        self.restore_rows(rows);
+        self.restore_links(remarks, links.clone());
+        ended.retain(|&last| !state.long_requests().has_ended(last));
+        self.events.extend(ended.into_iter().map(Event::RowsEnded));
+        let latest = self.restore_accounts(site, &accounts)?;
+        self.question_late_carriers(&links);
+        completions.retain(|completion| self.lacks_completion(&latest, completion));
+        if !completions.is_empty() {
+            self.events.push(Event::WereComplete(completions));
+        }
+        // The receipts of a completion name its holders again.
+        let is_superseded = |detail| match detail {
+            CompletionDetail::Purged { identifier, .. } => latest
+                .get(&identifier)
+                .is_some_and(|account| account.ending.is_some()),
+            _ => false,
+        };
+        details.retain(|&detail| !is_superseded(detail) && state.lacks_detail(detail));
+        if !details.is_empty() {
+            self.events.push(Event::CompletionDetails(details));
+        }
+        Ok(())
+    }
+
+    fn restore_accounts(
+        &mut self,
+        site: SiteId,
+        accounts: &[Account],
+    ) -> Result<Latest, tamsin_protocol::Reply> {
+        let mut latest = Latest::new();
+        for account in accounts {
+            let known = latest.entry(account.request.pseudonym).or_insert(*account);
+            if account.rank() > known.rank() {
+                *known = *account;
+            }
+        }
+        let requests = accounts.iter().map(|each| (each.request, each.origin));
+        self.restore_requests(site, requests.collect())?;
+        let is_news = |account: &Account| {
+            let pseudonym = account.request.pseudonym;
+            let written = || self.state.erasures().request_for(pseudonym);
+            let known = self.erasing.get(&pseudonym).copied().or_else(written);
+            let is_rival = known.is_some_and(|known| !known.is_same_as(account.request));
+            (!account.is_bare() || is_rival) && self.state.yields_to(account)
+        };
+        let accounts = Vec::from_iter(latest.values().copied().filter(is_news));
+        if !accounts.is_empty() {
+            self.events.push(Event::Accounts { site, accounts });
+        }
+        Ok(latest)
+    }
+
+    /// Whether `completion` names a holder of the completion that stands, and is news.
+    fn lacks_completion(&self, latest: &Latest, completion: &Completion) -> bool {
+        let (state, pseudonym) = (self.state, completion.pseudonym);
+        let times = Some(completion.times);
+        match latest.get(&pseudonym).filter(|each| !each.is_bare()) {
+            Some(account) if state.yields_to(account) => {
+                account.ending.map(|(times, _)| times) == times
+            }
+            Some(_) if state.earlier_completion(pseudonym) != times => false,
+            // Earlier releases gave no accounts.
+            _ => state.lacks_completion(completion),
+        }
+    }
+}

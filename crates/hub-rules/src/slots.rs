@@ -1,0 +1,673 @@
+//! Which contributions make the next version, and when a holder has kept an erasure waiting too
+//! long.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, VecDeque};
+
+use tamsin_protocol::{
+    Attestation, Claim, Digest, Event, LogIndex, Millis, Publication, SiteId, SlotChange,
+    encoded_bytes,
+};
+use tamsin_state::{Member, State};
+
+use super::depot::Depot;
+use super::pace::Pace;
+use super::quota::{OVERHEAD_BYTES, Purpose, Quotas};
+use super::recovery::HeldBack;
+use super::relay::{Offer, Place, Readers, Relay};
+use super::reprieves::ReprieveTimers;
+use super::settings::{GRACE_MS, OVERDUE_FACTOR, time_limit_ms};
+
+/// A holder that is alive but has nothing clean to offer is withdrawn after this long. It is far
+/// longer than the grace of a silent one, because withdrawing every busy site would stop all
+/// serving.
+pub(super) const PATIENCE_MS: Millis = 10_000;
+/// How long sites have to answer when all of them are asked for a new offer.
+const CALL_MS: Millis = 3 * GRACE_MS;
+
+#[derive(Clone, Copy)]
+struct Pending {
+    log_index: LogIndex,
+    written_at: Millis,
+    /// For how much of the time since then the hub was not listening. That is not held against the
+    /// site, but it does not lengthen the patient's wait either.
+    excused_ms: Millis,
+}
+
+impl Pending {
+    fn new(log_index: LogIndex, written_at: Millis) -> Self {
+        Self {
+            log_index,
+            written_at,
+            excused_ms: 0,
+        }
+    }
+}
+
+#[derive(Default)]
+struct SiteProgress {
+    heard_at: Millis,
+    offer: Option<Offer>,
+    /// A newer offer, which waits for room in a version or for the site's quota.
+    waiting: Option<Offer>,
+    /// When an offer was last taken in the site's present session.
+    taken_at: Option<Millis>,
+    /// When it joined, if that was under this leader.
+    admitted_at: Option<Millis>,
+    /// The site's pending erasures that its slot has not [taken in](Offer::taken_in) yet.
+    pending: VecDeque<Pending>,
+    /// Held back until the offers that came before them are published, so that by the time an
+    /// erasure is complete, its retrained shard is in a version.
+    attestations: Vec<Attestation>,
+    /// Those that wait for the version on its way.
+    publishing: Vec<Attestation>,
+    /// Those that wait for nothing any more.
+    released: Vec<Attestation>,
+}
+
+/// How soon a waiting offer should be in a version.
+enum Urgency {
+    /// No erasure waits for it.
+    Refresh,
+    /// One does, so it goes in the hospital's next turn.
+    Erasure,
+    /// Without it, the hospital could lose its slot, or some site be unable to open the version.
+    Immediate,
+}
+
+impl SiteProgress {
+    fn urgency(
+        &self,
+        state: &State,
+        now: Millis,
+        is_fit: impl Fn(&Offer) -> bool,
+    ) -> Option<Urgency> {
+        let waiting = self.waiting.as_ref()?;
+        let taken = self.offer.as_ref().filter(|_| self.taken_at.is_some());
+        let Some(taken) = taken.filter(|taken| taken.has_key_of(waiting) && is_fit(taken)) else {
+            return Some(Urgency::Immediate);
+        };
+        let is_as_clean = (waiting.applied, waiting.taken_in) == (taken.applied, taken.taken_in);
+        if is_as_clean && !self.attests_waiting_offer() {
+            return Some(Urgency::Refresh);
+        }
+        let oldest = self.oldest_pending(taken.taken_in);
+        let is_late = oldest.is_some_and(|oldest| now >= oldest.written_at + state.away_after_ms());
+        Some(match is_late || now >= self.heard_at + GRACE_MS {
+            true => Urgency::Immediate,
+            false => Urgency::Erasure,
+        })
+    }
+
+    /// Whether the site has attested a retraining that only its waiting offer may have. If the taken
+    /// offer has every shard, then it or the offer that fences the erasure has the retrained ones.
+    fn attests_waiting_offer(&self) -> bool {
+        let lacks_shards = |taken: &Offer| !taken.is_whole || taken.applied < taken.taken_in;
+        !self.attestations.is_empty()
+            && self.waiting.is_some()
+            && self.offer.as_ref().is_some_and(lacks_shards)
+    }
+
+    /// Takes the waiting offer, and returns about how many bytes each site must be sent for it. A site
+    /// that is over its quota keeps its last offer, or loses its slot if an erasure will wait no longer.
+    fn take_offer(
+        &mut self,
+        quotas: &mut Quotas,
+        now: Millis,
+        site: SiteId,
+        purpose: Purpose,
+    ) -> Option<usize> {
+        let offer = self.waiting.take_if(|offer| {
+            let bytes = encoded_bytes(&offer.manifest) + 2 * OVERHEAD_BYTES;
+            quotas.spend(now, site, bytes, purpose)
+        })?;
+        let bytes = offer.bytes_since(self.offer.as_ref());
+        (self.offer, self.taken_at) = (Some(offer), Some(now));
+        Some(bytes)
+    }
+
+    /// The oldest of the site's pending erasures after `clean_through`.
+    fn oldest_pending(&self, clean_through: LogIndex) -> Option<&Pending> {
+        let mut pending = self.pending.iter();
+        pending.find(|erasure| erasure.log_index > clean_through)
+    }
+
+    /// Whether an erasure after `clean_through` has been overdue for a whole grace. The next version
+    /// must then be clean of it, whatever the holder is waiting for.
+    fn is_out_of_time(&self, clean_through: LogIndex, state: &State, now: Millis) -> bool {
+        self.oldest_pending(clean_through)
+            .is_some_and(|oldest| now >= oldest.written_at + time_limit_ms(state))
+    }
+}
+
+enum Verdict<'a> {
+    Include(&'a Offer),
+    /// Empty the slot, and count it clean of every pending erasure so far.
+    Withdraw,
+    StayEmpty,
+    /// The ledger names a contribution for this slot that this hub has not been sent yet.
+    Wait,
+}
+
+/// A version on its way to the ledger.
+struct Next {
+    is_being_written: bool,
+    changes: Vec<SlotChange>,
+    relay: Relay,
+    /// The manifests that are not in the ledger yet.
+    descriptions: Vec<Event>,
+    /// The slots that will have [taken in](Offer::taken_in) more than they are clean of, and how much.
+    taken_in: Vec<(SiteId, LogIndex)>,
+}
+
+/// The leading hub's contributions and version. They live in memory only.
+pub(super) struct Slots {
+    sites: BTreeMap<SiteId, SiteProgress>,
+    /// When sites were last asked for all their contributions: at a takeover or a change of model
+    /// spec.
+    called_at: Millis,
+    next: Option<Next>,
+    current: Option<Relay>,
+    pub(super) depot: Depot,
+    pub(super) pace: Pace,
+    readers: Readers,
+    /// When an erasure that earlier leaders did not clear runs out of time.
+    inherited_due_at: Option<Millis>,
+    /// Since when an erasure has been out of time, while there is no first version.
+    late_since: Option<Millis>,
+    /// Whose attestation was written last. Sites take turns.
+    last_attester: SiteId,
+    pub(super) held_back: HeldBack,
+    pub(super) reprieves: ReprieveTimers,
+}
+
+impl Slots {
+    pub(super) fn new(state: &State, now: Millis) -> Self {
+        let sites = state.members().map(|(site, _)| {
+            let pending = [Pending::new(state.erasures().last_erasure(site), now)].into();
+            (
+                site,
+                SiteProgress {
+                    heard_at: now,
+                    pending,
+                    ..SiteProgress::default()
+                },
+            )
+        });
+        let sites = sites.collect();
+        Self {
+            sites,
+            called_at: now,
+            next: None,
+            current: None,
+            depot: Depot::default(),
+            pace: Pace::default(),
+            readers: Readers::default(),
+            inherited_due_at: None,
+            late_since: None,
+            last_attester: SiteId(0),
+            held_back: HeldBack::default(),
+            reprieves: ReprieveTimers::default(),
+        }
+    }
+
+    /// Works out when the erasures that are waiting at a takeover run out of time, without comparing
+    /// two hubs' clocks. A hub that followed its predecessor knows that the ledger had not grown for
+    /// `quiet_ms` before its own claim. One that did not allows only the time that sites need to offer.
+    pub(super) fn inherit(&mut self, state: &State, now: Millis, quiet_ms: Option<Millis>) {
+        let left_ms = |erased_at| {
+            let last_ms = state.time_ms(state.last_index() - 1)?;
+            let waited_ms = last_ms.saturating_sub(state.time_ms(erased_at)?);
+            let left_ms = time_limit_ms(state).saturating_sub(waited_ms);
+            Some(quiet_ms.map_or(left_ms.min(CALL_MS), |quiet| left_ms.saturating_sub(quiet)))
+        };
+        let left_ms = state.erasures().oldest_uncleared().and_then(left_ms);
+        self.inherited_due_at = left_ms.map(|left_ms| now + left_ms);
+    }
+
+    /// A holder has one lease in which to restart. After that, its erasures are fenced without it.
+    pub(super) fn end_reprieves_of_the_silent(&mut self, state: &State, now: Millis) {
+        let heard_at = |site| {
+            self.sites
+                .get(&site)
+                .map_or(0, |progress| progress.heard_at)
+        };
+        let is_gone = |site| now >= heard_at(site) + state.lease_ms().max(GRACE_MS);
+        self.reprieves
+            .end_where(now, |site| is_gone(site) || !state.belongs(site));
+    }
+
+    fn progress(&mut self, site: SiteId) -> &mut SiteProgress {
+        self.sites.entry(site).or_default()
+    }
+
+    pub(super) fn current(&mut self) -> Option<&mut Relay> {
+        self.current.as_mut()
+    }
+
+    pub(super) fn hear(&mut self, now: Millis, site: SiteId) {
+        self.progress(site).heard_at = now;
+    }
+
+    pub(super) fn silence_ms(&self, now: Millis, site: SiteId) -> Millis {
+        now.saturating_sub(
+            self.sites
+                .get(&site)
+                .map_or(0, |progress| progress.heard_at),
+        )
+    }
+
+    /// The hub itself was not listening for `deaf_ms`, which is no site's fault.
+    pub(super) fn excuse(&mut self, now: Millis, deaf_ms: Millis) {
+        self.called_at += deaf_ms;
+        for progress in self.sites.values_mut() {
+            // A message that had waited through the pause may have been read already.
+            progress.heard_at = now.min(progress.heard_at + deaf_ms);
+            progress.admitted_at = progress.admitted_at.map(|at| at + deaf_ms);
+            progress
+                .pending
+                .iter_mut()
+                .for_each(|erasure| erasure.excused_ms += deaf_ms);
+        }
+    }
+
+    pub(super) fn call_for_offers(&mut self, now: Millis) {
+        self.called_at = now;
+    }
+
+    pub(super) fn assign(&mut self, now: Millis, site: SiteId, log_index: LogIndex) {
+        self.progress(site)
+            .pending
+            .push_back(Pending::new(log_index, now));
+    }
+
+    pub(super) fn admit(&mut self, now: Millis, site: SiteId) {
+        self.progress(site).admitted_at = Some(now);
+    }
+
+    pub(super) fn offer(&mut self, site: SiteId, offer: Offer) {
+        self.progress(site).waiting = Some(offer);
+    }
+
+    pub(super) fn attest(&mut self, site: SiteId, attestation: Attestation) {
+        let progress = self.progress(site);
+        match attestation.claim {
+            // It says nothing of any version.
+            Claim::Purged => progress.released.push(attestation),
+            Claim::Retrained => progress.attestations.push(attestation),
+        }
+    }
+
+    /// A new session attests all that its welcome says is owed, so nothing may be left over from
+    /// the last.
+    pub(super) fn begin_session(&mut self, site: SiteId) {
+        self.depot.begin_session(site);
+        let progress = self.progress(site);
+        (
+            progress.attestations,
+            progress.publishing,
+            progress.released,
+        ) = Default::default();
+    }
+
+    /// Takes the waiting offers that the next version has room for.
+    fn take_offers(&mut self, state: &State, quotas: &mut Quotas, now: Millis) {
+        let mut room_bytes = self.pace.advance(now);
+        let (is_fit, mut refreshes) = (fitness(state, &self.readers), Vec::new());
+        for (&site, progress) in &mut self.sites {
+            let has_ended_reprieves = || self.reprieves.ended_through(site, now) > 0;
+            match progress.urgency(state, now, |offer| is_fit(site, offer)) {
+                None => {}
+                Some(Urgency::Refresh) => refreshes.push((site, progress)),
+                Some(Urgency::Erasure) if !self.pace.has_turn(site) && !has_ended_reprieves() => {}
+                Some(Urgency::Erasure | Urgency::Immediate) => {
+                    let taken_bytes = progress.take_offer(quotas, now, site, Purpose::Offer);
+                    if taken_bytes.is_some() {
+                        self.pace.use_turn(site);
+                    }
+                }
+            }
+        }
+        if room_bytes == 0 {
+            return;
+        }
+        refreshes.sort_by_key(|(_, progress)| Reverse(progress.taken_at));
+        let mut has_taken = false;
+        while room_bytes > 0
+            && let Some((site, progress)) = refreshes.pop()
+        {
+            if let Some(bytes) = progress.take_offer(quotas, now, site, Purpose::Refresh) {
+                room_bytes = room_bytes.saturating_sub(bytes * self.readers.count());
+                has_taken = true;
+            }
+        }
+        if has_taken {
+            self.pace.took_refreshes(now, refreshes.is_empty());
+        }
+    }
+
+    /// Starts the next version if one is due, and returns the sites whose offers it threw away.
+    pub(super) fn plan(
+        &mut self,
+        state: &State,
+        quotas: &mut Quotas,
+        now: Millis,
+    ) -> Option<Vec<SiteId>> {
+        if self.next.is_some() {
+            return None;
+        }
+        self.readers.set(self.readers(state, now));
+        self.take_offers(state, quotas, now);
+        let spec = state.plans().serving.spec.name();
+        let is_fit = fitness(state, &self.readers);
+        let (mut choices, mut withheld, mut taken_in) = (Vec::new(), Vec::new(), Vec::new());
+        // A cover does not name its model spec, and two specs can train the same members.
+        let mut changed = (self.current.as_ref()).is_none_or(|relay| relay.spec != spec);
+        for (site, member) in state.members() {
+            let is_fit = |offer: &Offer| is_fit(site, offer);
+            let verdict = self.judge(state, now, site, member, is_fit);
+            let (offer, clean_through) = match verdict {
+                Verdict::Include(offer) if self.held_back.is_at(site) => {
+                    withheld.push(site);
+                    (None, offer.applied)
+                }
+                Verdict::Include(offer) => (Some(offer), offer.applied),
+                Verdict::Withdraw => (None, self.reprieves.clean_once_emptied(state, site, now)),
+                Verdict::StayEmpty => (None, member.slot.clean_through),
+                Verdict::Wait => return None,
+            };
+            assert!(
+                clean_through >= member.slot.clean_through,
+                "invariant 8: the log index that a slot is clean through never goes back"
+            );
+            let base_through = match verdict {
+                Verdict::Include(offer) => offer.taken_in,
+                Verdict::Withdraw => state.erasures().last_erasure(site),
+                Verdict::StayEmpty | Verdict::Wait => clean_through,
+            };
+            taken_in.extend((base_through > clean_through).then_some((site, base_through)));
+            changed |= (self.current.as_ref()).is_some_and(|relay| !relay.has(site, offer));
+            changed |= clean_through != member.slot.clean_through;
+            choices.push((site, member, offer, clean_through));
+        }
+        drop(is_fit);
+        if !changed {
+            self.note_taken_in(&taken_in);
+            self.attesters()
+                .for_each(|progress| progress.released.append(&mut progress.attestations));
+            return None;
+        }
+        let (next, mut excluded) = assemble(state, spec, choices, taken_in);
+
+        // These offers are sound, and return once nothing is held back.
+        excluded.retain(|site| !withheld.contains(site));
+        // An offer that is not included may have seen an erased patient, so it may not stay in
+        // memory.
+        excluded.retain(|&site| {
+            let progress = self.progress(site);
+            let clean_through = state.erasures().last_erasure(site);
+            let tainted = progress
+                .waiting
+                .take_if(|offer| offer.taken_in < clean_through);
+            let is_dropped = progress.offer.take().or(tainted).is_some();
+            is_dropped && progress.waiting.is_none()
+        });
+        self.attesters()
+            .for_each(|progress| progress.publishing.append(&mut progress.attestations));
+        self.depot.follow(&next.relay);
+        self.next = Some(next);
+        Some(excluded)
+    }
+
+    /// Whether the version in service has a patient whose erasure is overdue, or may be held back.
+    pub(super) fn has_overdue(&self, state: &State, now: Millis) -> bool {
+        let is_overdue =
+            |(_, written_at)| now >= written_at + OVERDUE_FACTOR * state.away_after_ms();
+        self.uncleared(state).any(is_overdue)
+            || self.late_since.is_some()
+            || !self.held_back.is_empty()
+    }
+
+    /// Whether an erasure has run out of time while this leader has yet to make its first version.
+    /// A wall clock that is ahead ends leases sooner than it should. No fence depends on it.
+    pub(super) fn is_late_with_first_version(
+        &mut self,
+        state: &State,
+        now: Millis,
+        wall_ms: u64,
+    ) -> bool {
+        let is_out_of_time = |erased_at| {
+            let written_ms = state.time_ms(erased_at).unwrap_or(wall_ms);
+            wall_ms >= written_ms.saturating_add(time_limit_ms(state))
+                || self.inherited_due_at.is_some_and(|due_at| now >= due_at)
+        };
+        let erasures = state.erasures();
+        let is_late =
+            self.current.is_none() && erasures.oldest_uncleared().is_some_and(is_out_of_time);
+        self.late_since = is_late.then(|| self.late_since.unwrap_or(now));
+        is_late
+    }
+
+    /// When the sites' time to answer a call for offers is over.
+    fn call_ends_at(&self, state: &State) -> Millis {
+        if self.current.is_some() {
+            return self.called_at + CALL_MS;
+        }
+        // A new leader's welcomes, and the answers to them, all cross its links at once.
+        let ends_at = self.called_at + (2 * state.away_after_ms()).clamp(CALL_MS, PATIENCE_MS);
+        // A late leader grants no lease, so its version must come before the last ones run out.
+        let hurried = |since: Millis| (since + state.lease_ms() / 4).max(self.called_at + GRACE_MS);
+        ends_at.min(self.late_since.map_or(ends_at, hurried))
+    }
+
+    /// Whether every holder of one entry's erasures has made an offer that is clean of them, and that
+    /// is not published yet.
+    pub(super) fn has_all_offers_for_an_entry(&self, state: &State) -> bool {
+        let mut by_entry = BTreeMap::new();
+        for (site, member) in state.members() {
+            if let Some(progress) = self.sites.get(&site)
+                && let Some(oldest) = progress.oldest_pending(member.slot.clean_through)
+            {
+                let newest = progress.waiting.as_ref().or(progress.offer.as_ref());
+                let has_offered = newest.is_some_and(|offer| offer.taken_in >= oldest.log_index);
+                *by_entry.entry(oldest.log_index).or_insert(true) &= has_offered;
+            }
+        }
+        by_entry.into_values().any(|has_all| has_all)
+    }
+
+    /// The sites whose slots are not clean of every erasure, and when the oldest of those was written.
+    fn uncleared(&self, state: &State) -> impl Iterator<Item = (SiteId, Millis)> {
+        state.members().filter_map(|(site, member)| {
+            let progress = self.sites.get(&site)?;
+            let oldest = progress.oldest_pending(member.slot.clean_through)?;
+            Some((site, oldest.written_at))
+        })
+    }
+
+    /// The sites whose attestations need not wait for an offer's turn.
+    fn attesters(&mut self) -> impl Iterator<Item = &mut SiteProgress> {
+        let sites = self.sites.iter_mut();
+        sites.filter_map(|(&site, progress)| {
+            let awaits_turn = progress.attests_waiting_offer() && !self.pace.has_turn(site);
+            (!awaits_turn).then_some(progress)
+        })
+    }
+
+    /// The hospitals that must be able to open an offer. Otherwise one site could keep another from
+    /// serving, by making no copy of its key for it. A newcomer waits while the others hear of it.
+    fn readers(&self, state: &State, now: Millis) -> Vec<SiteId> {
+        let admitted_at = |site| self.sites.get(&site)?.admitted_at;
+        let present = state.members().filter(|(_, member)| !member.removed);
+        (present.map(|(site, _)| site))
+            .filter(|&site| admitted_at(site).is_none_or(|at| now >= at + CALL_MS))
+            .collect()
+    }
+
+    fn judge(
+        &self,
+        state: &State,
+        now: Millis,
+        site: SiteId,
+        member: &Member,
+        is_fit: impl Fn(&Offer) -> bool,
+    ) -> Verdict<'_> {
+        let Some(progress) = self.sites.get(&site) else {
+            return Verdict::Withdraw;
+        };
+        let slot = member.slot;
+        // This is what keeps a late retrain from bringing back what was cleared.
+        let offer = progress
+            .offer
+            .as_ref()
+            .filter(|offer| offer.applied >= slot.clean_through && is_fit(offer));
+        let clean_through = offer.map_or(slot.clean_through, |offer| offer.applied);
+        let taken_in = offer.map_or(slot.clean_through, |offer| offer.taken_in);
+        let holds_up_ms = progress
+            .oldest_pending(taken_in)
+            .map(|oldest| now.saturating_sub(oldest.written_at + oldest.excused_ms));
+        let silence_ms = now.saturating_sub(progress.heard_at);
+        let silent = silence_ms >= GRACE_MS;
+
+        let gone = member.removed || silence_ms >= state.away_after_ms().max(GRACE_MS);
+        let patience_ms = if slot.contribution.is_some() {
+            PATIENCE_MS
+        } else {
+            GRACE_MS
+        };
+        if gone
+            || holds_up_ms.is_some_and(|waited_ms| silent || waited_ms >= patience_ms)
+            || progress.is_out_of_time(taken_in, state, now)
+            || self
+                .reprieves
+                .is_out_of_time(state, site, clean_through, now)
+        {
+            return Verdict::Withdraw;
+        }
+        match (offer, slot.contribution) {
+            (Some(offer), _) => Verdict::Include(offer),
+            (None, None) => Verdict::StayEmpty,
+            (None, Some(_)) if silent || now >= self.call_ends_at(state) => Verdict::Withdraw,
+            (None, Some(_)) => Verdict::Wait,
+        }
+    }
+
+    /// The next event of the version on its way: its manifests one by one, and then the version
+    /// itself.
+    pub(super) fn next_publishing(&mut self) -> Option<Event> {
+        let next = self.next.as_mut().filter(|next| !next.is_being_written)?;
+        if let Some(description) = next.descriptions.pop() {
+            return Some(description);
+        }
+        next.is_being_written = true;
+        self.sites
+            .values_mut()
+            .for_each(|progress| progress.released.append(&mut progress.publishing));
+        Some(Event::Publish(Publication {
+            name: next.relay.name,
+            changes: std::mem::take(&mut next.changes),
+        }))
+    }
+
+    /// The next attestation that is ready to write.
+    pub(super) fn next_attestation(&mut self) -> Option<Event> {
+        let ready = self
+            .sites
+            .iter_mut()
+            .filter(|(_, progress)| !progress.released.is_empty());
+        let (&site, progress) =
+            ready.min_by_key(|&(&site, _)| (site <= self.last_attester, site))?;
+        self.last_attester = site;
+        progress
+            .released
+            .pop()
+            .map(|attestation| Event::Attest { site, attestation })
+    }
+
+    /// The version in service owes these erasures no more than their reprieves allow. From now on, only
+    /// the timers of those reprieves hurry the holders.
+    fn note_taken_in(&mut self, taken_in: &[(SiteId, LogIndex)]) {
+        for &(site, through) in taken_in {
+            let pending = &mut self.progress(site).pending;
+            pending.retain(|erasure| erasure.log_index > through);
+        }
+    }
+
+    /// The publication is in the ledger. Returns how many bytes of it a site lacks that has the last.
+    pub(super) fn published(&mut self, state: &State) -> usize {
+        for (site, member) in state.members() {
+            self.progress(site)
+                .pending
+                .retain(|erasure| erasure.log_index > member.slot.clean_through);
+        }
+        let relay = self.next.take().map(|next| {
+            self.note_taken_in(&next.taken_in);
+            next.relay
+        });
+        let before = self.current.take().map(|relay| relay.outline);
+        self.current = relay.map(|relay| relay.published_at(state.last_index()));
+        let bytes = |relay: &mut Relay| relay.update_since(&before.unwrap_or_default()).bytes;
+        self.current.as_mut().map_or(0, bytes)
+    }
+}
+
+/// Tells whether a version may have an offer of a site.
+fn fitness(state: &State, readers: &Readers) -> impl Fn(SiteId, &Offer) -> bool {
+    let plan = &state.plans().serving;
+    let present = state.members().filter(|(_, member)| !member.removed);
+    let (spec, present) = (plan.spec.name(), present.count());
+    move |site, offer| {
+        // A hospital's share shrinks when another joins, once it has had time to hear of that.
+        let sharers = match readers.has(site) {
+            true => readers.count(),
+            false => present,
+        };
+        offer.manifest.spec == spec
+            && plan.budget.among(sharers).spend(offer.cost).is_ok()
+            && offer.reaches(site, readers)
+    }
+}
+
+/// One site's part in the next version: its offer, if that is included, and the log index that its
+/// slot is then clean through.
+type Choice<'a> = (SiteId, &'a Member, Option<&'a Offer>, LogIndex);
+
+/// Whether a recovery has left `site` out. Before the first, a roster that is unknown is that of a
+/// founder which has never started.
+fn has_lost_roster(state: &State, site: SiteId) -> bool {
+    !state.knows_roster(site) && !state.erasures().is_unheard(site) && state.epoch() > 0
+}
+
+/// The version that `choices` make, and the sites left out of it.
+fn assemble(
+    state: &State,
+    spec: Digest,
+    choices: Vec<Choice>,
+    taken_in: Vec<(SiteId, LogIndex)>,
+) -> (Next, Vec<SiteId>) {
+    let (mut changes, mut descriptions, mut slots, mut excluded) = (vec![], vec![], vec![], vec![]);
+    for (site, member, offer, clean_through) in choices {
+        let contribution = offer.map(|offer| (offer.name, &offer.manifest));
+        let change = SlotChange::new(site, member.slot, clean_through, contribution);
+        slots.extend((!member.removed).then_some(Place {
+            site,
+            slot: change.slot,
+            offer,
+            has_patients: !member.roster.is_empty() || has_lost_roster(state, site),
+        }));
+        excluded.extend(offer.is_none().then_some(site));
+        if change.slot != member.slot {
+            changes.push(change);
+            let manifest = contribution.map(|(_, manifest)| manifest.clone());
+            descriptions.extend(manifest.map(|manifest| Event::Describe { site, manifest }));
+        }
+    }
+    let next = Next {
+        is_being_written: false,
+        changes,
+        relay: Relay::new(spec, &slots),
+        descriptions,
+        taken_in,
+    };
+    (next, excluded)
+}

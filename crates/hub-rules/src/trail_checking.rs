@@ -1,0 +1,215 @@
+//! How the leader answers a site that [checks its audit trail](tamsin_protocol::trail_check) against the ledger.
+//!
+//! The check only reads. If the ledger lacks a deed, the federation halts, and that site does not vouch
+//! until its officer has confirmed the deed.
+
+use itertools::Itertools;
+use tamsin_protocol::trail_check::{Deed, TrailLine};
+use tamsin_protocol::{
+    Author, ErasureRequest, Event, LinkState, Origin, PatientLink, Pseudonym, Reply, SiteId,
+};
+use tamsin_state::ends;
+
+use super::entry_builder::{EntryBuilder, Outcome, over_quota};
+use super::limited_linking::Sender;
+use super::quota::{OVERHEAD_BYTES, Purpose, Quotas};
+
+/// A line is written before its call is sent, so a mark may count it this long before the ledger has the call.
+const ON_ITS_WAY_US: i64 = 10_000_000;
+
+impl EntryBuilder<'_> {
+    /// Refuses a call that `may_follow_link` to an erasure, while a trail may yet show that link as withdrawn.
+    pub(super) fn await_trails(&self, may_follow_link: impl FnOnce() -> bool) -> Outcome {
+        match self.state.unchecked_trails().next() {
+            Some(site) if may_follow_link() => Err(Reply::Unavailable(format!(
+                "{site} was restored, and its audit trail may show that a link was withdrawn; ask again \
+                 once that site runs or is removed"
+            ))),
+            _ => Ok(()),
+        }
+    }
+
+    /// Says which deeds of these lines the ledger lacks, and does those again that are confirmed.
+    pub(super) fn check_trail(
+        &mut self,
+        quotas: &mut Quotas,
+        site: SiteId,
+        mut lines: Vec<TrailLine>,
+    ) -> Result<Reply, Reply> {
+        let deeds = lines.iter().flat_map(|line| &line.deeds);
+        self.state.read_ahead(deeds.filter_map(Deed::erased));
+        for line in &mut lines {
+            let mut deeds = std::mem::take(&mut line.deeds);
+            deeds.retain(|&deed| self.lacks(site, line, deed));
+            line.deeds = deeds;
+        }
+        lines.retain(|line| !line.deeds.is_empty());
+        if !lines.is_empty() && !self.state.is_halted() {
+            self.trails_ahead.push(site);
+        }
+        // Until then another hospital may give back the very deeds, with their first times.
+        let is_final = self.has_all_back(site);
+        for line in lines.iter().filter(|_| is_final) {
+            self.do_again(quotas, site, line)?;
+        }
+        Ok(Reply::Lacks { lines, is_final })
+    }
+
+    fn has_all_back(&self, site: SiteId) -> bool {
+        match self.state.is_halted() {
+            true => self.is_all_given_back,
+            false => !self.state.knows_roster(site),
+        }
+    }
+
+    fn lacks(&self, site: SiteId, line: &TrailLine, deed: Deed) -> bool {
+        let member = self.state.member(site).expect("only sites have sessions");
+        let slack_us = if line.was_answered { 0 } else { ON_ITS_WAY_US };
+        // The first releases made no marks, and a ledger of theirs has lost nothing for want of one.
+        let has_marks = member.trail.last_id > 0 || self.state.is_halted();
+        let is_unmarked = has_marks && line.id.saturating_add(slack_us) > member.trail.last_id;
+        if !line.was_answered && !is_unmarked {
+            return false;
+        }
+        match deed {
+            Deed::Erasure { pseudonym, .. } => {
+                !self.is_erased(pseudonym) && self.state.held_back(&[pseudonym]).is_empty()
+            }
+            Deed::Withdrawal {
+                ends: named,
+                is_limited,
+            } => {
+                let ends = ends(named[0].pseudonym, named[1].pseudonym);
+                let erased = ends.iter().filter(|&&end| self.is_erased(end)).count();
+                // The ledger refuses to withdraw the link of an erased identifier.
+                if erased == 2 || (erased == 1 && !line.was_answered) {
+                    return false;
+                }
+                // A long request has come back whole, although its rows are written only after the halt.
+                let long = self.state.long_requests();
+                if long.has_unwritten() && !long.near(&self.links, ends.into()).is_empty() {
+                    return false;
+                }
+                let pair = self.links.pair(ends).without_question();
+                // Any withdrawal but a limited one leaves a word, even of a link that was never made.
+                let has_no_retraction = pair.words().iter().all(PatientLink::holds);
+                let is_missing = !is_limited && has_no_retraction;
+                let sender = sender(site, line, is_limited);
+                let has_outlived_it = |word: PatientLink| {
+                    // The ledger has then heard a withdrawal of this word, and has weighed the two itself.
+                    let is_later_retraction = |other: &PatientLink| {
+                        let is_same_list = other.list.hash == word.list.hash;
+                        !other.holds()
+                            && (other.state == LinkState::Withdrawn || is_same_list)
+                            && other.position.time_ms() >= word.position.time_ms()
+                    };
+                    word.position.time_ms() < line.at_ms
+                        && !pair.words().iter().any(is_later_retraction)
+                        && !pair.may_be_retracted(&word)
+                        && self.may_cancel(sender, &word)
+                };
+                match is_missing {
+                    // An earlier release has put in doubt whatever it found to be lost.
+                    true => !pair.has_retraction_in_doubt(),
+                    false => is_unmarked && pair.standing().any(has_outlived_it),
+                }
+            }
+            Deed::Cancellation { .. } => !self.uncancelled(deed).is_empty(),
+        }
+    }
+
+    /// The words that still stand, although this cancellation took them back.
+    fn uncancelled(&self, deed: Deed) -> Vec<PatientLink> {
+        let Deed::Cancellation { ends: named, draft } = deed else {
+            return Vec::new();
+        };
+        let pair = self.links.pair(ends(named[0], named[1]));
+        let is_open = !named.iter().all(|&end| self.is_erased(end));
+        let words = pair.lists_in_drafts();
+        (words.filter(|word| is_open && word.position == draft)).collect_vec()
+    }
+
+    fn do_again(&mut self, quotas: &mut Quotas, site: SiteId, line: &TrailLine) -> Outcome {
+        if line.confirmed_by.is_none() {
+            return Ok(());
+        }
+        let (mut requests, mut held) = (Vec::new(), Vec::new());
+        let position = self.next_position();
+        for &deed in &line.deeds {
+            match deed {
+                Deed::Erasure {
+                    pseudonym,
+                    was_named,
+                    was_held,
+                } => {
+                    let request = ErasureRequest {
+                        asked: was_named,
+                        linked: !was_named || !self.links.is_alone(pseudonym),
+                        // The officer has seen no linked identifier, so any of those waits in a draft.
+                        reviewed: true,
+                        position,
+                        ..ErasureRequest::new(pseudonym, line.at_ms.min(self.wall_ms))
+                    };
+                    let origin = Origin {
+                        requester: sender(site, line, false).author.name,
+                        erased_with: None,
+                    };
+                    requests.push((request, Some(origin)));
+                    held.extend(was_held.then_some(pseudonym));
+                }
+                Deed::Withdrawal { ends, is_limited } => {
+                    let sender = sender(site, line, is_limited);
+                    let links = self.links_in(&ends, sender.author);
+                    let (links, state) = match is_limited {
+                        true => (self.own_lists(sender, links), LinkState::Cancelled),
+                        false => (links, LinkState::Withdrawn),
+                    };
+                    self.retract_again(quotas, sender, links, state)?;
+                }
+                Deed::Cancellation { .. } => {
+                    let (sender, links) = (sender(site, line, false), self.uncancelled(deed));
+                    self.retract_again(quotas, sender, links, LinkState::Cancelled)?;
+                }
+            }
+        }
+        self.erase_again(quotas, site, requests, held)
+    }
+
+    fn retract_again(
+        &mut self,
+        quotas: &mut Quotas,
+        sender: Sender,
+        links: Vec<PatientLink>,
+        state: LinkState,
+    ) -> Outcome {
+        let (mut attempt, position) = (self.attempt(), self.next_position());
+        attempt.retract(&mut Default::default(), sender, links, state, position);
+        self.commit_links(quotas, sender.author.site, attempt, Purpose::Erasure)
+    }
+
+    fn erase_again(
+        &mut self,
+        quotas: &mut Quotas,
+        site: SiteId,
+        requests: Vec<(ErasureRequest, Option<Origin>)>,
+        mut held: Vec<Pseudonym>,
+    ) -> Outcome {
+        let bytes = tamsin_protocol::encoded_bytes(&requests) + requests.len() * OVERHEAD_BYTES;
+        if !quotas.spend(self.now, site, bytes, Purpose::Erasure) {
+            return Err(over_quota());
+        }
+        // No restored roster has a patient who came after the backup, and yet the outcome is `erased`.
+        held.retain(|&id| !id.is_stay() && !self.state.was_ever_held(id));
+        self.events
+            .extend((!held.is_empty()).then_some(Event::WereHeld(held)));
+        self.restore_requests(site, requests)
+    }
+}
+
+fn sender(site: SiteId, line: &TrailLine, is_limited: bool) -> Sender {
+    let name = line.author.or(line.confirmed_by).unwrap_or_default();
+    Sender {
+        author: Author { site, name },
+        is_limited,
+    }
+}

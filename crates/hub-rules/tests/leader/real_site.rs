@@ -1,0 +1,108 @@
+//! A site's own rules, joined to a script's hub.
+
+use tamsin_protocol::*;
+use tamsin_site_rules as site;
+
+use crate::script::*;
+
+pub struct RealSite {
+    pub rules: site::Site,
+    number: u16,
+    receipts: Vec<Receipt>,
+    copies: Vec<SealedCopies>,
+    /// How many bytes of copies it has given back.
+    pub given: usize,
+    pub outcomes: Vec<(CallId, site::Outcome)>,
+}
+
+/// An operator consents to a recovery, after a hub has turned the site away.
+pub fn consent(site: &mut site::Site, excused: &[SiteId]) {
+    site.greeted();
+    site.receive(0, ToSite::Diverged, &Empty);
+    site.recover(excused.to_vec());
+}
+
+impl RealSite {
+    /// Site `number`, which has saved all that `past` told it.
+    pub fn remembering(past: &Script, number: u16) -> Self {
+        let hello = past.memory(number);
+        let settings = site::Settings {
+            incarnation: hello.incarnation,
+            origin: "test".into(),
+            founding: past.hub.state().governance().replay(&[]).unwrap(),
+            signer: Box::new(key(number)),
+            identity: Box::new(key(number)),
+            secret: [0; 32],
+            lease_ms: LEASE_MS,
+        };
+        let mut memory = site::Memory {
+            head: hello.head,
+            configuration: hello.configuration,
+            bookmark: past.bookmarks.get(&number).copied(),
+            ..site::Memory::default()
+        };
+        for receipt in past.readable(number) {
+            memory.recall(site::Note::Receipt(receipt));
+        }
+        Self {
+            rules: site::Site::new(settings, memory),
+            number,
+            receipts: past.readable(number),
+            copies: past.copies(number),
+            given: 0,
+            outcomes: Vec::new(),
+        }
+    }
+
+    pub fn connect(&mut self, script: &mut Script) {
+        self.rules.take_outputs();
+        script.hub.disconnect(self.number.into());
+        let key = key(self.number).verifying_key();
+        script.hub.connect(self.number.into(), key);
+        script.write_all();
+        script.said.retain(|(to, _)| *to != self.number);
+        self.rules.greeted();
+    }
+
+    /// Carries out what the site asks for, and hands it the hub's messages. Returns whether there
+    /// was anything to do.
+    pub fn step(&mut self, script: &mut Script) -> bool {
+        let outputs = self.rules.take_outputs();
+        let mut was_busy = !outputs.is_empty();
+        for output in outputs {
+            self.carry_out(script, output);
+        }
+        for (_, message) in script.said.extract_if(.., |(to, _)| *to == self.number) {
+            was_busy = true;
+            // The script has asked for the pages, and its versions are made up.
+            if !matches!(message, ToSite::Page { .. } | ToSite::Version { .. }) {
+                self.rules.receive(script.now, message, &Empty);
+            }
+        }
+        was_busy
+    }
+
+    fn carry_out(&mut self, script: &mut Script, output: site::Output) {
+        match output {
+            site::Output::Send(message) => {
+                if let ToHub::Call(_, Call::RestoreCopies(copies)) = &message {
+                    self.given += SealedCopies::bytes_of(copies);
+                }
+                script.say(self.number, message);
+            }
+            site::Output::Recall => {
+                let receipts = site::Recalled::Receipts(self.receipts.clone());
+                self.rules.recalled(receipts);
+            }
+            site::Output::RecallCopies(turn, _) => {
+                let mut copies = self.copies.clone();
+                copies.retain(|copy| copy.turn == turn);
+                self.rules.recalled(site::Recalled::Copies(copies, None));
+            }
+            site::Output::Finish(id, outcome) => self.outcomes.push((id, outcome)),
+            site::Output::Save { then, .. } => self.outcomes.extend(then),
+            site::Output::Hangup => panic!("site {} has hung up", self.number),
+            _ => {}
+        }
+    }
+}

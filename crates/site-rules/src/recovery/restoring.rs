@@ -1,0 +1,84 @@
+//! Gives a ledger back the receipts and sealed copies that a site has saved, one bounded call at a
+//! time and in the order of their [`Turn`]s.
+
+use std::collections::VecDeque;
+
+use tamsin_protocol::{Call, CallId, Receipt, ToHub, Turn};
+
+use crate::core::Core;
+use crate::interface::{Output, Recalled};
+
+/// A site gives back this many receipts in one call at most.
+const RESTORED_MAX: usize = 8_192;
+
+pub(crate) struct Restoring {
+    gives_copies: bool,
+    /// Those that are not over yet.
+    turns: &'static [Turn],
+    /// Where the copies of the present turn go on, unless they have all been given back.
+    copies_from: Option<u64>,
+    receipts: VecDeque<Receipt>,
+    /// The call that it waits for, unless it waits for the disk.
+    call: Option<CallId>,
+}
+
+impl Restoring {
+    /// The copies are the whole history, so a site gives them only to a ledger that may lack some.
+    pub(crate) fn begin(core: &mut Core, gives_copies: bool) -> Self {
+        core.outputs.push(Output::Recall);
+        Self {
+            gives_copies,
+            turns: &[Turn::Withdrawals, Turn::Links, Turn::Requests],
+            copies_from: gives_copies.then_some(0),
+            receipts: VecDeque::new(),
+            call: None,
+        }
+    }
+
+    pub(crate) fn is_over(&self) -> bool {
+        self.turns.is_empty()
+    }
+
+    pub(crate) fn awaits(&self, call: CallId) -> bool {
+        self.call == Some(call)
+    }
+
+    pub(crate) fn recalled(&mut self, core: &mut Core, recalled: Recalled) {
+        match recalled {
+            Recalled::Receipts(mut receipts) => {
+                receipts.sort_by_key(Receipt::turn);
+                self.receipts = receipts.into();
+            }
+            Recalled::Unreadable(_) => return,
+            Recalled::Copies(copies, next) => {
+                self.copies_from = next;
+                if !copies.is_empty() {
+                    return self.send(core, Call::RestoreCopies(copies));
+                }
+            }
+        }
+        self.go_on(core);
+    }
+
+    /// Takes the next step, now that the last is done.
+    pub(crate) fn go_on(&mut self, core: &mut Core) {
+        self.call = None;
+        while let [turn, later @ ..] = self.turns {
+            if let Some(from) = self.copies_from {
+                return core.outputs.push(Output::RecallCopies(*turn, from));
+            }
+            let due = self.receipts.partition_point(|it| it.turn() <= *turn);
+            if due > 0 {
+                let receipts = self.receipts.drain(..due.min(RESTORED_MAX)).collect();
+                return self.send(core, Call::RestoreRequests(receipts));
+            }
+            (self.turns, self.copies_from) = (later, self.gives_copies.then_some(0));
+        }
+    }
+
+    fn send(&mut self, core: &mut Core, call: Call) {
+        let id = core.next_call();
+        self.call = Some(id);
+        core.send(ToHub::Call(id, call));
+    }
+}

@@ -1,0 +1,107 @@
+//! When an erasure is complete.
+
+use std::collections::BTreeMap;
+
+use tamsin_protocol::{Finding, LogIndex, Pseudonym, Stage};
+
+use super::{ErasureKey, Erasures, Located, STEP_ERASURES};
+
+impl Erasures {
+    pub(crate) fn set_outcome(&mut self, erased: Located, outcome: Finding) {
+        let index = erased.index as usize;
+        self.all.at_mut(index).1.outcome.get_or_insert(outcome);
+    }
+
+    /// These identifiers have taken a step, which may be the last of their persons.
+    pub(super) fn complete_if_done(
+        &mut self,
+        log_index: LogIndex,
+        stepped: impl IntoIterator<Item = usize>,
+    ) {
+        let mut stepped = Vec::from_iter(stepped);
+        if self.judges_in_steps && stepped.len() > STEP_ERASURES {
+            self.unjudged.extend(stepped.drain(STEP_ERASURES..));
+        }
+        self.purge_if_done(&stepped);
+        if !self.has_holds {
+            self.mark_complete(log_index, self.newly_done(&stepped));
+        }
+    }
+
+    /// The open erasures whose persons these identifiers' steps have finished. Each person is judged
+    /// once, or a large one would cost the cube of its size.
+    pub(crate) fn newly_done(&self, stepped: &[usize]) -> Vec<Located> {
+        let done = stepped.iter().copied().filter(|&index| self.is_done(index));
+        let mut verdicts = BTreeMap::new();
+        let is_done = |&index: &usize| {
+            let judge = || (self.persons.members(index)).all(|member| self.is_done(member));
+            self.all.at(index).1.completed == 0
+                && match self.persons.number(index) {
+                    Some(person) => *verdicts.entry(person).or_insert_with(judge),
+                    None => judge(),
+                }
+        };
+        let done = self.persons.dependents(done).into_iter().filter(is_done);
+        done.map(|index| self.located(index)).collect()
+    }
+
+    pub(crate) fn mark_complete(&mut self, log_index: LogIndex, done: Vec<Located>) {
+        for index in done.into_iter().map(|erased| erased.index as usize) {
+            self.open_set(index).remove(&index);
+            self.open_by_age.remove(&self.age(index));
+            self.aging.remove(&self.age(index));
+            self.held.remove(&index);
+            self.all.at_mut(index).1.completed = log_index;
+            self.completions.push(index as u32);
+            self.completed
+                .extend(self.all.at(index).1.asked.then_some(index as u32));
+        }
+    }
+
+    /// Whether any erasure waits for an entry that judges whether it is complete.
+    pub fn has_unjudged(&self) -> bool {
+        !self.unjudged.is_empty()
+    }
+
+    pub(crate) fn judge(&mut self, log_index: LogIndex, count: usize) {
+        let indexes = Vec::from_iter(self.unjudged.drain(..count.min(self.unjudged.len())));
+        self.complete_if_done(log_index, indexes);
+    }
+
+    /// Whether nothing is left to do for this one identifier.
+    pub(super) fn is_done(&self, index: usize) -> bool {
+        let is_fenced = self.all.at(index).1.fenced != 0
+            && !self.tainted_slots.contains_key(&index)
+            && !self.is_fence_held(index)
+            && !self.fence_delays.contains_key(&index);
+        is_fenced
+            && self.unknown_at(index).next().is_none()
+            && self.waiting_for(self.located(index)).next().is_none()
+            && !self.persons.unresolved().contains(&index)
+    }
+
+    /// How far the erasure of the whole person has come.
+    pub fn stage(&self, key: impl ErasureKey) -> Option<Stage> {
+        let sure = 1..self.lacks_links_since.unwrap_or(LogIndex::MAX);
+        let is_fenced = |member: usize| {
+            sure.contains(&self.all.at(member).1.first_fenced)
+                && !self.fence_delays.contains_key(&member)
+        };
+        let index = key.index_in(self)? as usize;
+        Some(if self.all.at(index).1.completed != 0 {
+            Stage::Complete
+        } else if self.persons.members(index).all(is_fenced)
+            && self.is_resolved(self.located(index))
+        {
+            Stage::Fenced
+        } else {
+            Stage::Accepted
+        })
+    }
+
+    /// Whether there is such an erasure, and it is complete.
+    pub fn is_complete(&self, pseudonym: Pseudonym) -> bool {
+        let erasure = self.get(pseudonym);
+        erasure.is_some_and(|erasure| erasure.completed != 0)
+    }
+}

@@ -1,0 +1,96 @@
+//! When the holders of a person had all purged, and which holders came too late for that.
+
+use std::collections::BTreeMap;
+
+use tamsin_protocol::{LogIndex, Pseudonym, SiteId};
+
+use super::{Erasures, Located, by_site};
+
+impl Erasures {
+    /// Where `site` attested its purge of `pseudonym`, if it did so before it had retrained.
+    pub fn early_purge(&self, site: SiteId, pseudonym: Pseudonym) -> Option<LogIndex> {
+        self.purges.get((self.indexes.get(pseudonym)?, site))
+    }
+
+    /// Each holder of the identifier at `index`, and where it first attested anything, if it has.
+    fn purges(&self, index: usize) -> impl Iterator<Item = (SiteId, Option<LogIndex>)> {
+        let waiting = self
+            .waiting_for(self.located(index))
+            .map(|site| (site, None));
+        let retrained = by_site(&self.attestations, index as u32);
+        let holders = waiting.chain(retrained.map(|(site, at)| (site, Some(at))));
+        holders.map(move |(site, at)| (site, self.purges.get((index as u32, site)).or(at)))
+    }
+
+    /// Where `site` first attested anything for the erased `pseudonym`, if it has.
+    pub(crate) fn first_attestation(&self, site: SiteId, pseudonym: Pseudonym) -> Option<LogIndex> {
+        let mut purges = self.purges(self.index_of(pseudonym));
+        purges.find(|&(holder, _)| holder == site)?.1
+    }
+
+    /// Whether every holder of this one identifier is known, and has purged.
+    pub(super) fn is_purged(&self, index: usize) -> bool {
+        let has_purged = |site| self.purges.get((index as u32, site)).is_some();
+        index < self.assigned
+            && self.unknown_at(index).next().is_none()
+            && !self.persons.unresolved().contains(&index)
+            && self.debtors_of(index).all(has_purged)
+    }
+
+    /// These identifiers have taken a step, which may finish the purges of their persons.
+    pub(super) fn purge_if_done(&mut self, stepped: &[usize]) {
+        match self.has_holds {
+            true => self.due.extend(stepped),
+            false => self.mark_purged(self.newly_purged(stepped)),
+        }
+    }
+
+    /// Each purge that these identifiers' steps have finished, with the log index that dates it.
+    pub(crate) fn newly_purged(&self, stepped: &[usize]) -> Vec<(Located, LogIndex)> {
+        let purged = stepped
+            .iter()
+            .copied()
+            .filter(|&index| self.is_purged(index));
+        let (mut verdicts, mut finished) = (BTreeMap::new(), Vec::new());
+        for index in self.persons.dependents(purged) {
+            let erasure = self.all.at(index).1;
+            if erasure.purged != 0 {
+                continue;
+            }
+            let judge = || {
+                let mut members = self.persons.members(index);
+                let purges = members.clone().flat_map(|member| self.purges(member));
+                let last = || purges.filter_map(|(_, at)| at).max();
+                members.all(|member| self.is_purged(member)).then(last)
+            };
+            let verdict = match self.persons.number(index) {
+                Some(person) => *verdicts.entry(person).or_insert_with(judge),
+                None => judge(),
+            };
+            if let Some(last) = verdict {
+                finished.push((self.located(index), last.unwrap_or(erasure.accepted)));
+            }
+        }
+        finished
+    }
+
+    pub(crate) fn mark_purged(&mut self, finished: Vec<(Located, LogIndex)>) {
+        for (erased, log_index) in finished {
+            let index = erased.index as usize;
+            self.all.at_mut(index).1.purged = log_index;
+            self.stepped.push(index);
+        }
+    }
+
+    /// The identifiers and holders that have turned up since the erasure of `pseudonym` was purged.
+    pub(crate) fn late_for_purge(&self, pseudonym: Pseudonym) -> Vec<(Pseudonym, SiteId)> {
+        let index = self.index_of(pseudonym);
+        let (purged, mut late) = (self.all.at(index).1.purged, Vec::new());
+        for member in self.persons.members(index).take_while(|_| purged != 0) {
+            let holders = self.purges(member);
+            let since = holders.filter(|(_, at)| at.is_none_or(|at| at > purged));
+            late.extend(since.map(|(site, _)| (self.all.at(member).0, site)));
+        }
+        late
+    }
+}
