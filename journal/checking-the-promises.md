@@ -415,6 +415,9 @@ Two runs with the full deck, 3 hubs and 5 sites, used a debug build from about c
 
 We also judged both records before their ends. That showed violations of 19, 32 and 33 which the whole records lack, since a scene and one patient's id had yet to be noted.
 
+[A later reading](second-reading-of-the-redesigns.md#a-further-reading) confirmed that 8, 38 and 65 were the check, and tightened both corrections. Judged again, seed 73101 breaks only 72, and 73102 only 42, 52 and 62.
+Seed 73201 tried the changed stories on a debug build of d3b98b68, with `--faults kill-site,lose-ledger --stories plain,chart_history,decided_twice --seconds 50`. It had 29,537 requests, 140 erasures and 4 faults, broke no promise, and left many untested.
+
 ## What it still cannot see
 
 - **Size.** It has a few thousand patients and erasures, so nothing that needs a year of requests, 40 hospitals, a large load on a narrow link, or much memory. On narrow links it judges

@@ -72,3 +72,37 @@ The case has its earlier expectation again, and `strangers` has a test of all th
 The list has the brief's five promises and those of the redesigns. Under load and faults, the check judges backups, restores of every node, the three rules, late links and the default refusal.
 It does not judge a trail without a log (226), long requests of links (105), misleading lists (109), series of exports (36, 125, 126) or accuracy (30). Those have only ordinary tests.
 
+## A further reading
+
+Another reader, who wrote none of it, went through what the first had changed or not seen, up to d3b98b68. Judges were tried on the records of seeds 73101 and 73102, and tests on real processes.
+
+**One narrowed promise hid a fault.** Promise 112 had been reworded to fit a test in which a restore loses four acknowledged requests that the trail shows. That had been seen only for ids that nobody held.
+It also happens to a patient whom only another hospital holds: [she is in the model again](../tests/known_bugs/ledger/request_that_only_a_mirrors_trail_shows_is_lost.py), and `tamsin recover` says that the ledger is whole.
+Release 58204880 fails that script too, but promise 226 now forbids it. A hospital that held the patient itself does halt.
+
+| judge or test | verdict | what we did |
+|---|---|---|
+| Promises 8 and 38 in the two runs | They were the check. All twelve numbers were linked by an index, and were first looked up after their chart had been asked for. **But the correction only stopped asking.** | The judge follows that link, and the number is looked up after each request. It must stay while only the woman is erased, and go with the stranger's chart. Two new lies are caught. |
+| Promise 65 | It was the judge: a draft's line belongs under its patient's case. **But the correction was looser,** and passed such a line under a stranger's case. | The id must be linked to that case's patient, as all 130 such lines are. Three new lies are caught. |
+| Promise 130 | It follows the rule of worth, and so is looser by design. In seed 73102 it demanded 0 to 59% of the members, where it had demanded 90%. **The self-test missed its main lie,** a depleted answer. | The lie has the version with the fewest members, at a time when the site said that they were needed. It is caught. |
+| Promise 67 | Its stories are stricter. Its lie could fall on a chart that may be overlooked, and in seed 73102 it was missed. | The lie takes a chart that must be in a draft. |
+| The rest of `scripts/promises` | It is as strict or stricter. Merges by a national number moved with rule 1. | |
+| Chaos: late links | It follows rule 3. A link whose approval gets no answer counts as unconfirmed, like any call without one. | |
+| Simulator: `governing` | Only a dereference changed. | |
+| Simulator: `charts` | It is stricter about whom a request erases, and drops numbers' drafts by rule 3. **Two excuses go beyond the rules.** No crossing is demanded once any chart of that person is erased, though a draft still is. And an unmerged duplicate needs a draft only if the ledger's roster has it, which would excuse the draft that [went missing](checking-the-promises.md#after-the-redesigns) in seed 73102. | **Neither is mended.** Without the first, 14 of the 1,000 seeds of charts fail. In 200000041, a request for a number leaves two charts that agree, after a third was erased. A draft demanded for any duplicate that was ever enrolled fails 37, first 200000023. We have not traced whether the product or that demand is wrong. |
+| `test_histories.py` | The assertions are unchanged, but **no test was left with a mirror as it is now.** With its log, all four cases that we ran fail, since the recovery lists everyone until a write-off. That false alarm is in the runbook. | The abandoned mirror is tested with its log too: the alarm comes, nothing is undone, and the audit passes. |
+| `audit_whose_worker_is_killed…` | It is as strict. The count only picks the trainer to kill, and the script fails if none waits. | |
+| `weak_members_at_a_small_hospital…` | It is stricter. An unmeasured hospital of 30,000 records now causes a refusal, and 20,000 is the new case that does not. | |
+
+| promises | verdict |
+|---|---|
+| 1, 5, 16, 26, 30, 33, 50, 54, 65, 82, 83, 87, 102, 126, 150, 171, 172 | The words are the same, and only their lists of bugs, tests or sources changed. |
+| 8, 38, 45 | They are as strong. But they do not link to all the open bugs that break them: a holder that stored nothing, and the merge that an earlier trail brings back. |
+| 36, 64, 67, 95, 105, 109, 115, 125, 169 | They are as strong or stronger. |
+| 37, 39, 94, 106 | They follow the three rules, and the exit with 4 for a list that matches nobody. Promise 106 had come to need the *same* date of birth, although a year that agrees is enough and is judged. It has its earlier words again. |
+| 107 | It now speaks of a token's links, and no longer of the token. A chart from such a token is judged by rule 2, like any other. |
+| 9 | The words are the same. Its two limits have the remedies that were planned: declaring encounter ids unique, and sending the index again. |
+| 22, 130 | They follow the rule that a site refuses exactly when what it lacks is worth over a point. Promise 30 stands. |
+| 57, 180 | They follow from one wire format for each release, and cost only availability. The staged upgrade that was to make up for it is not built. |
+| 69 | It follows from the rule that a resumed hub cannot replace the keepers, and costs only availability. |
+| 112 | **Weaker, without a reason,** as above. |

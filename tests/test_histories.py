@@ -49,9 +49,10 @@ def net(federation: Callable[..., Federation], tmp_path: Path) -> Federation:
     return net
 
 
+@pytest.mark.parametrize("has_log", [False, True], ids=["without its log", "with its log"])
 @pytest.mark.parametrize("is_data_lost", [False, True])
 def test_a_mirror_from_an_abandoned_history_undoes_nothing_unnoticed(
-    net: Federation, tmp_path: Path, is_data_lost: bool
+    net: Federation, tmp_path: Path, is_data_lost: bool, has_log: bool
 ) -> None:
     net.close()
     for node in net.nodes:
@@ -66,11 +67,14 @@ def test_a_mirror_from_an_abandoned_history_undoes_nothing_unnoticed(
     assert send(net.start(), range(9), 99) == 9 * PATIENTS
 
     net.kill("site-1")
-    copy_without_log(tmp_path / "abandoned", tmp_path / "mirror")
+    (copy if has_log else copy_without_log)(tmp_path / "abandoned", tmp_path / "mirror")
     if is_data_lost:
         shutil.rmtree(net.folder / "site-1/data")
-    assert is_missing(net.start("site-1")) == is_data_lost
+    assert is_missing(net.start("site-1")) == (is_data_lost or has_log)
     assert send(net, range(9), 99) == (9 * PATIENTS if is_data_lost else 0)
+    if has_log:  # The recovery lists everyone, and only a write-off ends that.
+        net.persist("site-1", "/v1/records/write-off", json={"all": True})
+        assert send(net, range(9), 99) == 0
     assert not is_missing(net)
     tamsin("audit", net.folder / "site-1")
 

@@ -53,9 +53,7 @@ class ChartStories(PersonStories):
         # A number that only charts carry is never erased and has no draft. One that an index has linked waits with the other chart.
         linked = {number: "draft"} if any("linked_to" in chart for chart in charts) else {}
         self.note("shared-number", t0=t0, shape=shape, patient=patient, fates=fates | linked, is_loaded=is_sent)
-        self.erase_in_turn(rng, who, patient, fates, is_sent)
-        if not linked:  # The judge does not know of that link, by which the other chart's erasure takes the number.
-            self.look_up(rng, [number])
+        self.erase_in_turn(rng, who, patient, fates, is_sent, number)
 
     def story_strangers_draft(self, rng: random.Random, who: str) -> None:
         """A man's chart has a woman's number. She is erased, and nobody decides his draft, which must keep nothing open."""

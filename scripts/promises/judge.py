@@ -147,8 +147,8 @@ class History:
         for e in self.by_op["cancel"]:
             self.cancelling.note(e["draft"], e["t0"])
         self.sent, self.linked, self.withdrawing, self.withdrawn = Earliest(), Earliest(), Earliest(), Earliest()
-        for e in self.by_op["link"] + self.by_op["withdraw"]:
-            tried, done = (self.sent, self.linked) if e["op"] == "link" else (self.withdrawing, self.withdrawn)
+        for e in self.by_op["link"] + [e for e in self.by_op["chart"] if "links" in e] + self.by_op["withdraw"]:
+            tried, done = (self.withdrawing, self.withdrawn) if e["op"] == "withdraw" else (self.sent, self.linked)
             for pair in (tuple(e["links"][0]), tuple(reversed(e["links"][0]))):
                 tried.note(pair, e["t0"])
                 done.note(pair, e["t1"] if e["status"] == 200 and not e["got"].get("withdrawn") else NEVER)

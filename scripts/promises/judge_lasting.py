@@ -116,8 +116,9 @@ def own_line(h: History) -> Iterator:
             is_linked = line["id"] in approvals and line["approved_by"] and not any(h.id.get(p) == line["id"] for e in asked for p in e["patient_ids"])
             if is_right and is_linked:  # What a link's draft erases goes under its patient's case, from the time of the approval.
                 at = datetime.fromisoformat(line["accepted_at"]).timestamp() - export["clock"]
-                is_right = any(e["who"] == line["approved_by"] and (line["kind"] == "addendum" or e["t0"] - 0.1 < at < (e["t1"] if e["status"] == 202 else export["t1"]) + 0.1)
-                               for e in approvals[line["id"]])
+                is_approved = any(e["who"] == line["approved_by"] and (line["kind"] == "addendum" or e["t0"] - 0.1 < at < (e["t1"] if e["status"] == 202 else export["t1"]) + 0.1)
+                                  for e in approvals[line["id"]])
+                is_right = is_approved and any(h.patient.get(line["id"]) in h.kin.get(p, ()) for e in asked for p in e["patient_ids"])
             elif is_right and line["kind"] != "addendum" and not any(e["status"] == 409 or h.too_long(e) for e in asked):  # A draft is requested only when it is approved.
                 at = datetime.fromisoformat(line["accepted_at"]).timestamp() - export["clock"]
                 answered = asked[-1]["t1"] if all(e["status"] == 202 for e in asked) else export["t1"]  # A failed try may arrive late.
@@ -158,10 +159,32 @@ def addendum_without_cause(h: History) -> dict:
     return next(lie for p, r in h.final.items() if r and h.kin[p] == {p} and h.doubted[p] == NEVER for lie in said(p))
 
 
+def linked_lines(h: History) -> Iterator[tuple[dict, dict]]:
+    """Each line that the approval of a link's draft has put under its patient's case, with its export."""
+    named = {(e.get("reference"), h.id.get(p)) for e in h.by_op["erase"] for p in e["patient_ids"]}
+    return ((e, line) for e in h.ok("export") for line in e["got"] if line["kind"] == "request" and line["approved_by"]
+            and line["reference"].startswith("case-") and (line["reference"], line["id"]) not in named)
+
+
+def with_linked_line(h: History, **fields: str) -> dict:
+    export, line = next(linked_lines(h))
+    return export | {"got": [*export["got"], line | fields]}
+
+
+def under_a_strangers_case(h: History) -> dict:
+    export, line = next(linked_lines(h))
+    case = next(e for e in h.ok("erase") if e["site"] == export["site"] and e.get("reference", "").startswith("case-")
+                and not any(h.patient[line["id"]] in h.kin[p] for p in e["patient_ids"]))
+    return with_linked_line(h, reference=case["reference"], requested_by=case["who"])
+
+
 PLANTS[61] = lambda h: told(h, erased(h), completed_at="2100-01-01T00:00:00.000Z")
 PLANTS[62] = lambda h: told(h, last(h, "backup-found")["patients"][0], addenda=[])
 PLANTS[62, "an addendum without a cause"] = addendum_without_cause
 PLANTS[63] = lambda h: told(h, last(h, "unsure")["patients"][0], outcome="not_found", unsure_sites=[], addenda=[])
 PLANTS[64] = lambda h: altered(last(h, "old-table", lambda e: e["got"].get("left_out") and not h.lost_disk(e["site"], e["t0"] - 90, e["t1"])), stored=1)
 PLANTS[65] = lambda h: (e := last(h, "export", lambda e: e["got"])) | {"got": [line | {"requested_by": "somebody else"} for line in e["got"]]}
+PLANTS[65, "a link under a stranger's case"] = under_a_strangers_case
+PLANTS[65, "a link with another approver"] = lambda h: with_linked_line(h, approved_by="somebody else")
+PLANTS[65, "a link with another time"] = lambda h: with_linked_line(h, accepted_at="2000-01-01T00:00:00.000Z")
 PLANTS[82] = lambda h: told(h, erased(h), accepted_at="2000-01-01T00:00:00.000Z")

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from itertools import permutations
 
 from judge import NEVER, UNSURE, History, promise
-from plants import PLANTS, altered, last, moved
+from plants import PLANTS, altered, last, moved, told
 
 
 def waits(h: History) -> dict[str, tuple[float, float]]:
@@ -75,6 +75,14 @@ def waiting_chart_serves(h: History) -> dict:
     return moved(altered(last(h, "predict"), model_version=version), spans[chart][0] + 1e-6)
 
 
+def linked_number_is(h: History, state: str, is_early: bool) -> dict:
+    """A lookup of the number to which an index has linked a stranger's chart, just before anybody asks for that chart or after the end."""
+    chart, number = next(pair for e in h.ok("chart") for pair in e.get("links", []) if h.person[pair[0]] == set(pair))
+    return told(h, chart, h.may[chart] - 1e-3 if is_early else None, state=state) | {"ids": [h.id[number]]}
+
+
+PLANTS[37, "a linked number that is left"] = lambda h: linked_number_is(h, "accepted", is_early=False)
+PLANTS[38, "a stranger's number"] = lambda h: linked_number_is(h, "complete", is_early=True)
 PLANTS[66] = waiting_chart_serves
-PLANTS[67] = lambda h: last(h, "carriers", lambda e: e["drafted"]) | {"drafted": []}
+PLANTS[67] = lambda h: last(h, "carriers", lambda e: any("overlook" not in e["fates"][chart] for chart in e["drafted"])) | {"drafted": []}
 PLANTS[68] = lambda h: next(e for e in h.by_op["meddle"] if e["is_foreign"]) | {"status": 200}

@@ -75,9 +75,13 @@ def judge_shares(h: History) -> Iterator:
 
 
 def answers_when_depleted(h: History) -> dict:
+    """The site answers from the version with the fewest members, at a time when it said that they were worth enough to be needed."""
     scene = last(h, "default-settings")
-    version = next(name for name in h.slots if all((trained_share(h, scene["site"], name, are_shared) or 1) < LEAST_TRAINED for are_shared in (True, False)))
-    return moved(altered(last(h, "predict"), model_version=version), scene["t1"] - 1, site=scene["site"])
+    share = lambda name: max(trained_share(h, scene["site"], name, are_shared) or 1 for are_shared in (True, False))
+    version = min(h.slots, key=share)
+    answer = altered(last(h, "predict"), model_version=version)
+    lies = (moved(answer, time, site=scene["site"]) for time in range(int(scene["t1"]) - 1, int(scene["t0"]), -1))
+    return next(lie for lie in lies if share(version) < least_trained(h, lie))
 
 
 PLANTS[130] = lambda h: answers_when_depleted(h) if h.terms["has_base"] else last(h, "default-settings") | {"has_answered": False}

@@ -51,13 +51,14 @@ class PersonStories(Scenes):
         self.note("shared-number", t0=t0, shape=shape, patient=patient, fates=fates, is_loaded=all(loaded))
         self.erase_in_turn(rng, who, patient, fates, all(loaded))
 
-    def erase_in_turn(self, rng: random.Random, who: str, patient: str, fates: dict[str, str], is_loaded: bool) -> None:
+    def erase_in_turn(self, rng: random.Random, who: str, patient: str, fates: dict[str, str], is_loaded: bool, *numbers: str) -> None:
+        """Nobody asks for the `numbers`, but they are looked up after each request."""
         for chart in (charts := [patient, *fates]):
             if self.erase(rng, who, [chart])["status"] != 202:
                 self.imported.append(chart)
             elif chart == patient and is_loaded:
                 self.read_drafts_of(rng, patient, fates)
-            self.look_up(rng, charts)
+            self.look_up(rng, [*charts, *numbers])
 
     def read_drafts_of(self, rng: random.Random, patient: str, fates: dict[str, str]) -> None:
         t0, found = now(), self.anywhere(rng, "lookup", "/v1/erasures/lookup", {"ids": [self.ids[chart] for chart in [patient, *fates]]})
