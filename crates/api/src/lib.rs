@@ -17,7 +17,6 @@ mod fetches;
 mod hospitals;
 mod hub;
 mod lane;
-pub mod list;
 mod memory;
 mod metrics;
 mod openapi;
@@ -43,6 +42,7 @@ mod standby;
 mod tries;
 mod warnings;
 mod webhook;
+mod workflows;
 
 use std::sync::Arc;
 
@@ -113,7 +113,7 @@ pub async fn serve(listener: TcpListener, site: Site) -> Result<(), Error> {
     tokio::spawn(standby::keep_trail(app.clone()));
     tokio::spawn(plausibility::watch(app.clone()));
     tokio::spawn(routes::retention::enforce(app.clone()));
-    tokio::spawn(routes::follower::run(app.clone()));
+    tokio::spawn(workflows::follower::run(app.clone()));
     if let Some(reads) = app.site.take_trail_reads() {
         tokio::spawn(routes::lost_lines::read_for_check(app.clone(), reads));
     }
@@ -123,7 +123,7 @@ pub async fn serve(listener: TcpListener, site: Site) -> Result<(), Error> {
         metrics::time_request,
     ));
     for (lane, routes) in routes::lanes() {
-        let routes = routes.route_layer(from_fn_with_state(app.clone(), routes::gate::hold));
+        let routes = routes.route_layer(from_fn_with_state(app.clone(), workflows::gate::hold));
         router = router.merge(admission::guard(lane, app.clone(), contract::bind(routes)));
     }
     let document = bytes::Bytes::from(openapi::document());

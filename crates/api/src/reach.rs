@@ -3,13 +3,13 @@
 use std::collections::{BTreeSet, HashSet};
 
 use tamsin_client::shapes::{IDS_MAX, ListReach};
+use tamsin_lists::respelling::respellings;
 use tamsin_office::{Action, Clues, Event, Reach};
 use tamsin_protocol::{Answer, Preview, Pseudonym, Query, SiteId};
 use tamsin_records::PatientId;
 
 use crate::app::App;
 use crate::hospitals::label;
-use crate::list::respelling::respellings;
 use crate::problem::Result;
 
 /// This many ids of a list that matches nobody are tried under other spellings, and in so many other systems.

@@ -8,9 +8,9 @@ use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
-use tamsin_api::list::{Names, stays};
 use tamsin_client::shapes::{ListFault, Systems};
 use tamsin_client::{Client, retry};
+use tamsin_lists::{Names, stays};
 use tamsin_records::PatientId;
 
 use crate::target::{PATIENCE, Target};

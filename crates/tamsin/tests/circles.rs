@@ -73,6 +73,7 @@ fn no_sibling_modules_import_each_other() {
         "proof",
         "transparency",
         "founding",
+        "lists",
         "api",
         "site",
         "client",

@@ -19,13 +19,13 @@ use tamsin_protocol::{
 use utoipa::IntoParams;
 
 use super::erasures::{Options, accepted, submit};
-use super::{due_stays, follower};
 use crate::admission::Pass;
 use crate::app::App;
 use crate::extract::{Named, Params, Who};
 use crate::lane::ITEM_BYTES;
 use crate::problem::{Refusal, Result};
 use crate::review::{Names, Review, fingerprint, link_draft_id, link_position};
+use crate::workflows::{due_stays, follower};
 use crate::{askers, reach};
 
 /// Another hospital can cause a draft here, and the hub does not announce it.

@@ -7,6 +7,7 @@ use axum::extract::{Request, State};
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use tamsin_client::shapes::{ListFault, ListedPatient, PatientList};
+use tamsin_lists::{FAULTS_MAX, Names, Reading};
 use tamsin_protocol::{HospitalName, SiteId};
 use tamsin_records::PatientId;
 use tamsin_site::Systems;
@@ -15,7 +16,6 @@ use utoipa::IntoParams;
 use crate::app::App;
 use crate::extract::{Params, Upload};
 use crate::hospitals::label;
-use crate::list::{self, FAULTS_MAX, Names, Reading};
 use crate::pools;
 use crate::problem::{Refusal, Result};
 
@@ -55,7 +55,7 @@ pub async fn read(
         if bytes.is_empty() {
             return Err(Refusal::Malformed("the list is empty".into()));
         }
-        Ok(list::read(
+        Ok(tamsin_lists::read(
             bytes,
             &names,
             &Vec::from_iter(ignore.split(',')),

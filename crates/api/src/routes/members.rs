@@ -13,10 +13,10 @@ use tamsin_protocol::{SiteId, Succession};
 use tamsin_site::{PROPOSAL_LIFETIME, Standing};
 
 use super::proposals::{pending, propose};
-use super::room;
 use crate::app::App;
 use crate::extract::{Named, Object, Who};
 use crate::problem::{Refusal, Result};
+use crate::workflows::room;
 
 /// Invite one hospital to join
 ///

@@ -132,7 +132,7 @@ pub async fn propose(
 }
 
 async fn sign(app: &App, who: &str, unsigned: Unsigned) -> Result<Proposal> {
-    let checked = super::room::require_for(app, &unsigned.standing).await?;
+    let checked = crate::workflows::room::require_for(app, &unsigned.standing).await?;
     let action = match unsigned.standing.ballot.proposal.by == app.site.config().id {
         true => Action::Proposed,
         false => Action::ProposalApproved,

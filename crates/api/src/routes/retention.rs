@@ -18,13 +18,16 @@ use tamsin_records::Day;
 use tokio::time::timeout;
 
 use super::asking::ask_by_id;
-use super::due_stays::{Judgement, due_stays, limit_in_force, old_stays, today, waiting_batches};
+use super::drafts;
 use super::erasures::Options;
-use super::{drafts, follower};
 use crate::app::App;
 use crate::extract::{Named, Object, Who};
 use crate::problem::{Refusal, Result};
 use crate::review::fingerprint;
+use crate::workflows::due_stays::{
+    Judgement, due_stays, limit_in_force, old_stays, today, waiting_batches,
+};
+use crate::workflows::follower;
 
 /// Rewriting this many patients' records holds up other erasures at the site only briefly.
 const BATCH_STAYS_MAX: usize = 2_000;

@@ -13,10 +13,10 @@ use tamsin_protocol::Pseudonym;
 use tamsin_protocol::trail::TrailMark;
 use utoipa::{IntoParams, ToSchema};
 
-use super::follower;
 use crate::app::App;
 use crate::extract::{Params, Who};
 use crate::problem::Result;
+use crate::workflows::follower;
 use crate::{period, pools, spreadsheet};
 
 const COLUMNS: &str = "at,who,action,count,reference,draft,detail,pseudonym,is_stay\n";

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use serde_json::json;
-use tamsin_api::list::index;
 use tamsin_client::{Client, retry};
+use tamsin_lists::index;
 use tamsin_site::Checker;
 
 use crate::exit::Exit;

@@ -18,17 +18,18 @@ use tamsin_client::shapes::{
     DecideDepartures, Departure, DepartureDecision, Departures, DeparturesDecided, IDS_MAX,
     ListDifference, ListOptions, ListState, Registries, Registry,
 };
+use tamsin_lists::Listed;
 use tamsin_office::{Action, Event, Reviewed, registry_event};
 use tamsin_protocol::Pseudonym;
 use utoipa::IntoParams;
 
 use self::sending::Taking;
-use super::{follower, lists};
+use super::lists;
 use crate::app::App;
 use crate::extract::{Named, Object, Params, Upload, Who, limit_ids};
-use crate::list::Listed;
 use crate::problem::{Refusal, Result};
 use crate::review::link_draft_id;
+use crate::workflows::follower;
 use crate::{pools, reference};
 
 const NAME_CHARS_MAX: usize = 64;

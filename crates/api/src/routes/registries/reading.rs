@@ -6,12 +6,12 @@ use std::fmt::Write;
 use axum::extract::Request;
 use itertools::Itertools;
 use tamsin_client::shapes::{IDS_MAX, ListDifference, ListFault, REGISTRY_LIST_BYTES_MAX};
+use tamsin_lists::Listed;
 use tamsin_protocol::Pseudonym;
 use tamsin_records::PatientId;
 
 use crate::app::App;
 use crate::extract::{Upload, pass};
-use crate::list::{self, Listed};
 use crate::problem::{Refusal, Result};
 use crate::routes::lists;
 use crate::{pools, reach, reference};
@@ -56,7 +56,7 @@ pub async fn gather<T: Send + 'static>(
     let (names, site) = (lists::names(app, &systems).await?, app.site.clone());
     let read = move |bytes: &[u8]| {
         let ignored = Vec::from_iter(ignore.split(','));
-        let reading = list::read_each(bytes, &names, &ignored, LINES_MAX, &mut |listed| {
+        let reading = tamsin_lists::read_each(bytes, &names, &ignored, LINES_MAX, &mut |listed| {
             let pseudonym = site.identify_listed(&systems, &listed.id)?;
             visit(&mut gathered, pseudonym, listed);
             Ok(())

@@ -15,8 +15,9 @@ use super::{forecast, standing};
 use crate::problem::{Refusal, Result};
 use crate::reach;
 use crate::review::Review;
+use crate::routes::asking;
 use crate::routes::erasures::Options;
-use crate::routes::{asking, follower};
+use crate::workflows::follower;
 
 /// With this many requests under way, one is written to the ledger while another waits for the keepers.
 /// More would only make other hospitals' erasures wait behind them.

@@ -1,7 +1,7 @@
 //! Indexes in each shape, and what could join strangers or leave a number out.
 
 use super::*;
-use crate::list::tests::{federation, local, shared};
+use crate::tests::{federation, local, shared};
 
 fn options() -> Options<'static> {
     Options {

@@ -2,8 +2,8 @@
 
 use tamsin_client::shapes::ListFault;
 
-use crate::list::columns::{Columns, Purpose, Source};
-use crate::list::names::Names;
+use crate::columns::{Columns, Purpose, Source};
+use crate::names::Names;
 
 /// A cell that should have an id, and what its row or its heading says of whose number that is.
 pub type Entry<'a> = (&'a str, Option<(&'a str, Source)>);

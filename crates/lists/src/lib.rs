@@ -11,7 +11,7 @@ mod id;
 pub mod index;
 mod margins;
 mod names;
-pub(crate) mod respelling;
+pub mod respelling;
 pub mod stays;
 #[cfg(test)]
 mod tests;
@@ -30,30 +30,35 @@ use text::Row;
 const LINES_MAX: usize = 1_000_000;
 
 /// Bounds the reply. A list with more faults than this is not mended line by line.
-pub(crate) const FAULTS_MAX: usize = 10_000;
+pub const FAULTS_MAX: usize = 10_000;
 
+/// What a list was found to hold.
 #[derive(Default)]
-pub(crate) struct Reading {
+pub struct Reading {
     /// Each with its line.
     pub ids: Vec<(u64, PatientId)>,
     /// Those of `ids` that had spaces around them, with the spaces. Earlier releases stored ids so.
     pub padded: Vec<(u64, PatientId)>,
+    /// The headings of the columns that were not used.
     pub unused_columns: Vec<String>,
+    /// What is wrong with it, up to [`FAULTS_MAX`] faults.
     pub faults: Vec<ListFault>,
     id_count: usize,
     is_too_long: bool,
 }
 
 /// One line of a list that names a patient.
-pub(crate) struct Listed {
+pub struct Listed {
+    /// The number of the line.
     pub line: u64,
+    /// The id that it names.
     pub id: PatientId,
     /// The id with the spaces that it had around it, if it had any.
     pub padded: Option<PatientId>,
 }
 
 /// Reads a file, leaving out the columns with the `ignored` headings.
-pub(crate) fn read(bytes: &[u8], names: &Names, ignored: &[&str]) -> Reading {
+pub fn read(bytes: &[u8], names: &Names, ignored: &[&str]) -> Reading {
     let (mut ids, mut padded) = (Vec::new(), Vec::new());
     let reading = read_each(bytes, names, ignored, LINES_MAX, &mut |listed| {
         padded.extend(listed.padded.map(|id| (listed.line, id)));
@@ -74,7 +79,7 @@ pub(crate) fn read(bytes: &[u8], names: &Names, ignored: &[&str]) -> Reading {
 type Visitor<'a> = &'a mut dyn FnMut(Listed) -> Result<(), String>;
 
 /// Like [`read`], but keeps no id, and shows each to `visit`. `lines_max` is a number of whole millions.
-pub(crate) fn read_each(
+pub fn read_each(
     bytes: &[u8],
     names: &Names,
     ignored: &[&str],

@@ -1,0 +1,6 @@
+//! What a site does behind its routes, or beside them. Nothing here declares a route or calls one.
+
+pub mod due_stays;
+pub mod follower;
+pub mod gate;
+pub mod room;
