@@ -21,6 +21,7 @@ The leader notes how far the keepers have saved in the entry that halts. A later
 Two first tries were wrong. Holding back *every* copy until the era was saved kept an emptied keeper from catching up, which an existing test showed. And a trace of the simulator showed two further eras after each recovery, each of which would have copied every erasure again.
 
 **What is left.** Hubs that are resumed within one lease, and then change their leader before any site connects, begin no era. Their times can give way only if the ledger is then also lost whole, before the hospital with the other history returns.
+This has [since been fixed](every-leader-begins-an-era.md).
 
 ## Replacing the keepers
 

@@ -11,7 +11,7 @@ After 58204880 we set out to end every known bug that loses data or answers wron
 | Less live code for identity | About 1,040 lines fewer, and 1,870 are in `state/legacy/`. The source as a whole grew by about 9,000 lines. |
 | A trail never writes to the ledger | Met. **The price is a regression:** if only an earlier release's trails are left, an undone merge comes back ([the test](outside-test-of-restores.md)). |
 | A trail's line is matched to its request by its identity | **In part.** [The start of its run stands in for an id](which-line-is-the-request.md). |
-| Times that somebody was told never give way | **In part.** One case of resumed hubs is open. |
+| Times that somebody was told never give way | **In part.** One case of resumed hubs was open, and has [since been fixed](every-leader-begins-an-era.md). |
 | A load without a time never changes what a dated load wrote | Met, except under `replace=true`, and for labels that come with a dated export. |
 | A site refuses exactly when what it lacks is worth over a point | Met where members have scores. A restart loses a hospital's score, and its members then count in full. |
 | Default members come within a point of pooled training | At most 0.29 below it on new seeds, at 4 and 40 hospitals. **Missed at small hospitals,** and a weight that was earned [can be lost again](outside-test-of-worth.md). |

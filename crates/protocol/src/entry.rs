@@ -376,7 +376,7 @@ pub enum Event {
     /// A site has given back every pair of the long request which ends at this position. This is of the
     /// third vocabulary.
     RowsEnded(crate::Position),
-    /// The keepers have been heard after a time in which the hub may have been resumed with its memory, so
+    /// The keepers have been heard by a new leader, or by one that may have been resumed with its memory, so
     /// a new [`Era`](crate::Era) begins. This is of the third vocabulary.
     BeginEra,
 }

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use crate::LogIndex;
 
 /// A stretch of one history, which begins once the ledger is known to have all that was ever reported
-/// and ends with the next survey or halt, or when every session has ended. A later era sorts after an earlier one, even if they belong
-/// to different histories.
+/// and ends with the next survey or halt, with a change of leader, or when every session has ended.
+/// A later era sorts after an earlier one, even if they belong to different histories.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Era {
     /// The ledger's epoch.

@@ -8,6 +8,9 @@
 //! Two histories can also share an era, or number theirs wrongly, if the ledger lost the entries that began
 //! them. But only one of two histories can be saved by a quorum, so what this ledger knows to be saved stands
 //! against any account of its epoch that contradicts it.
+//!
+//! If every copy of a history was out of reach, the ledger can even have reported a second completion, in an
+//! earlier epoch. Both cannot stand. The ledger keeps its own, which is the one that clients were told last.
 
 use itertools::Itertools;
 use tamsin_protocol::{
@@ -111,9 +114,20 @@ impl State {
         };
         let rank = self.standing_era(erased).rank(is_complete, steps);
         self.may_replace(is_complete)
+            && !self.has_saved_completion(erased)
             && account.rank() > rank
             && !(returned.is_none() && self.has_completed_as(account))
             && !self.has_saved_otherwise(erased, account)
+    }
+
+    /// Whether this ledger has completed the erasure, and a quorum has the copies of that. Clients may have
+    /// been told of it, so it stands against an account of any era.
+    fn has_saved_completion(&self, erased: Located) -> bool {
+        let is_saved = |(size, reach)| {
+            (1..self.first_completion_beyond(size, reach))
+                .contains(&self.erasures.at(erased).completed)
+        };
+        self.vocabulary >= Vocabulary::THIRD && self.noted_as_saved().is_some_and(is_saved)
     }
 
     /// Whether a quorum has saved this ledger's own request, or one of its steps, and `account` has another.

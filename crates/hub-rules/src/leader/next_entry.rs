@@ -172,7 +172,7 @@ impl LeaderState {
             entry
                 .events
                 .extend(self.keeping.note_for_successors(state, now));
-            entry.events.extend(self.keeping.continuity.take_era());
+            entry.events.extend(self.keeping.take_era(state));
         }
         if must_begin_setting_aside(&entry, trusted) {
             entry.events.insert(0, Event::BeginSettingAside);

@@ -21,6 +21,10 @@
 //! The keepers' word needs half of the members too, since most members can name other keepers. And no keeper
 //! is replaced until every session is cleared, since those that are away may be the ones who know better.
 //!
+//! Every break begins an [era](tamsin_protocol::Era), and so does every leader, which may follow one.
+//! That happens once a session is cleared and a quorum of the keepers has been heard. No new request or step
+//! is reported before, so whatever is reported outranks all that the lost entries may have had.
+//!
 //! Each of two hospitals is a quorum. So a hub that finds that it was paused needs the word of both.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -84,6 +88,8 @@ impl Asking {
 pub(crate) struct Continuity {
     uncleared: Unassured,
     unbacked: Unassured,
+    /// The sessions that may have begun after a break, for which no era has begun.
+    eraless: Unassured,
     /// The sites that were emptied or restored, and have had no cleared session since. The pages that
     /// they save meanwhile may be of a ledger that has lost its end.
     forgetful: BTreeSet<SiteId>,
@@ -95,7 +101,7 @@ pub(crate) struct Continuity {
     woke_at: Option<Millis>,
     /// When the last step was taken that the keepers have yet to back.
     held_at: Option<Millis>,
-    /// Whether only the keepers' word has ruled out a resumption, and no entry has said so since.
+    /// Whether a break has ended, and no entry has said so since.
     needs_era: bool,
 }
 
@@ -110,6 +116,7 @@ impl Continuity {
     pub(crate) fn note_doubt(&mut self, now: Millis) {
         self.doubted_at = Some(now);
         self.uncleared.began_at.clear();
+        self.eraless.began_at.clear();
     }
 
     /// See [`Hub::note_pause`](crate::Hub::note_pause).
@@ -124,6 +131,9 @@ impl Continuity {
             .extend(hello.may_have_forgotten.then_some(site));
         self.unbacked.began_at.insert(site, now);
         self.uncleared.began_at.insert(site, now);
+        if self.eraless.other_heard_at < Some(now) {
+            self.eraless.began_at.insert(site, now);
+        }
         if has_lease || self.doubted_at.is_some_and(|at| now < at + AFTER_DOUBT_MS) {
             self.clear(site);
         }
@@ -139,6 +149,9 @@ impl Continuity {
             return;
         }
         self.unbacked.hear(now, site);
+        if self.eraless.hear(now, site) {
+            self.eraless.began_at.clear();
+        }
         if self.uncleared.hear(now, site) {
             self.forgetful.remove(&site);
             self.woke_at.take_if(|at| now >= *at + STALE_MS);
@@ -198,23 +211,6 @@ impl Continuity {
         };
         let is_assured =
             |since, other_heard_at| other_heard_at > Some(since) || has_keepers_word(since);
-        // A new leader whose sites hold leases begins no era, so that a storm is not copied again. A survey
-        // or a recovery has just begun one.
-        let has_led = self.unbacked.other_heard_at.is_some();
-        let sessions = if has_led {
-            &self.unbacked
-        } else {
-            &self.uncleared
-        };
-        let is_after_a_break = |&since: &Millis| {
-            let follows_doubt = self
-                .doubted_at
-                .is_some_and(|at| since < at + AFTER_DOUBT_MS);
-            sessions.other_heard_at < Some(since) && !follows_doubt
-        };
-        let mut waiting = sessions.began_at.values().copied().filter(is_after_a_break);
-        self.needs_era |=
-            !keepers.is_empty() && state.has_three_hospitals() && waiting.any(has_keepers_word);
         for sessions in [&mut self.uncleared, &mut self.unbacked] {
             let other_heard_at = sessions.other_heard_at;
             sessions
@@ -223,6 +219,16 @@ impl Continuity {
         }
         self.held_at
             .take_if(|since| is_assured(*since, self.unbacked.other_heard_at));
+
+        let may_report = |(&site, &since): (&SiteId, &Millis)| {
+            self.is_cleared(site) && is_quorum(keepers, |keeper| heard_at(keeper) >= Some(since))
+        };
+        // Each of two hospitals is a quorum, so hearing one shows nothing of what the other has reported.
+        let has_eras = !keepers.is_empty() && state.has_three_hospitals();
+        if !has_eras || self.eraless.began_at.iter().any(may_report) {
+            self.eraless.began_at.clear();
+            self.needs_era |= has_eras;
+        }
     }
 
     /// The event that begins or ends the hold on the erasures' last steps, if an entry with these `events`
@@ -249,8 +255,13 @@ impl Continuity {
 
     /// The event that begins an [era](tamsin_protocol::Era), once the keepers have been heard after every session
     /// had ended. As after a survey, whatever the ledger then lacks was never reported.
-    pub(crate) fn take_era(&mut self) -> Option<Event> {
+    pub(super) fn take_era(&mut self) -> Option<Event> {
         std::mem::take(&mut self.needs_era).then_some(Event::BeginEra)
+    }
+
+    /// Whether there may have been a break, for which no era has begun.
+    pub(super) fn lacks_era(&self) -> bool {
+        self.needs_era || !self.eraless.began_at.is_empty()
     }
 
     /// Whether every session is cleared, and one has just been heard.
@@ -262,6 +273,7 @@ impl Continuity {
     pub(super) fn end_session(&mut self, site: SiteId) {
         self.uncleared.began_at.remove(&site);
         self.unbacked.began_at.remove(&site);
+        self.eraless.began_at.remove(&site);
     }
 
     /// The sites that should be told what they wait for, each with when its session began.

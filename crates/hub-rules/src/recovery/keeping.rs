@@ -82,8 +82,10 @@ pub(crate) struct Keeping {
     pub(super) kept: Mark,
     /// Whether `kept` covers all that an earlier leader may have reported.
     has_inherited: bool,
-    /// How many entries the ledger had when this leader took office.
-    inherited_size: LogIndex,
+    /// The entry in which this leader has asked for an era, until that is written.
+    era_asked_at: Option<LogIndex>,
+    /// The end of the history after that entry, with the new accounts of the open erasures.
+    era_opening: Mark,
     /// Since when `kept` has had requests that the ledger does not know to be saved.
     unnoted_since: Option<Millis>,
     /// See [`Precautions::waits_for_all_sites`].
@@ -104,7 +106,8 @@ impl Keeping {
             continuity: Continuity::new(state, now),
             kept: Mark { size, reach },
             has_inherited: false,
-            inherited_size: state.last_index(),
+            era_asked_at: None,
+            era_opening: Mark::default(),
             unnoted_since: None,
             waits_for_all_sites: precautions.waits_for_all_sites,
         }
@@ -231,21 +234,23 @@ impl Keeping {
         let (is_handed_over, savers) = (self.is_handed_over(state), &self.savers);
         let heard_at = |site| Some(savers.get(&site)?.heard_at);
         self.continuity.advance(state, is_handed_over, heard_at);
+        if let Some(size) = self.era_asked_at.take_if(|at| *at <= state.last_index()) {
+            let reach = state.reach();
+            self.era_opening = Mark { size, reach };
+        }
         if state.keepers().is_empty() || !is_handed_over {
             return;
         }
         let keepers = state.keepers().iter().filter(|&&site| state.belongs(site));
         let saved = keepers.map(|&site| self.saved_by(site)).collect_vec();
         let quorum = quorum_of(state.keepers());
-        let has_caught_up = |site| state.belongs(site) && self.has_caught_up(state, site);
-        self.has_inherited = self.has_inherited || is_quorum(state.keepers(), has_caught_up);
         let kept = self.kept;
         let furthest = |count: fn(&Mark) -> usize| {
             let mut counts = saved.iter().map(count).sorted().rev();
             counts.nth(quorum - 1).unwrap_or(0).max(count(&kept))
         };
         let size = furthest(|mark| mark.size as usize) as LogIndex;
-        self.kept = Mark {
+        let saved = Mark {
             size: size.max(state.guards().named_at),
             reach: Reach {
                 links: furthest(|mark| mark.reach.links),
@@ -253,6 +258,26 @@ impl Keeping {
                 completions: furthest(|mark| mark.reach.completions),
             },
         };
+        // A head has no era. Nor may an admission wait for one, which could need that very newcomer.
+        self.kept.size = saved.size;
+        if !self.is_between_eras() && saved.covers(self.era_opening) {
+            let has_caught_up = |site| state.belongs(site) && self.has_caught_up(state, site);
+            self.has_inherited = self.has_inherited || is_quorum(state.keepers(), has_caught_up);
+            self.kept.reach = saved.reach;
+        }
+    }
+
+    /// Whether the ledger may have lost entries since its last era began. Copies that are saved meanwhile
+    /// would not outrank those, so they count only once the keepers have the accounts of the next era too.
+    fn is_between_eras(&self) -> bool {
+        self.continuity.lacks_era() || self.era_asked_at.is_some()
+    }
+
+    /// The event that begins an [era](tamsin_protocol::Era) in the next entry, if a break has just ended.
+    pub(crate) fn take_era(&mut self, state: &State) -> Option<Event> {
+        let event = self.continuity.take_era()?;
+        self.era_asked_at = Some(state.last_index() + 1);
+        Some(event)
     }
 
     /// The sites that have long had no lease for want of keepers, each with those that are missing.
@@ -381,7 +406,7 @@ impl Keeping {
         let at_keepers = Vec::from_iter(keepers.iter().map(|&site| self.saved_by(site).reach));
         // A later history could number its era no higher than this one, if it lost that era's start unseen.
         let is_era_unsaved = state.has_three_hospitals()
-            && self.kept.size.max(self.inherited_size) < state.era_began_at()
+            && self.kept.size < state.era_began_at()
             && !is_quorum(keepers, |site| {
                 self.saved_by(site).size >= state.era_began_at()
             });

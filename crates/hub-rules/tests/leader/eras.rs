@@ -183,14 +183,14 @@ fn times_that_nobody_was_told_give_way_after_two_cold_starts_were_lost() {
 }
 
 /// Three hospitals, of which the holder has the patient.
-pub fn three() -> Script {
+fn three() -> Script {
     let mut script = running(3);
     script.enrol(HOLDER, PATIENT);
     script
 }
 
 /// Only the holder is there, so it does all its part and nobody is told.
-pub fn unreported_of_three(mut script: Script) -> Script {
+fn unreported_of_three(mut script: Script) -> Script {
     script.stalled.extend([2, 3]);
     kill(&mut script, 2..=3);
     script.call(HOLDER, Call::erase([PATIENT]));
@@ -217,7 +217,7 @@ fn resumed_without_the_holder(mut script: Script, wall_ms: u64, has_leases: bool
 }
 
 /// The two histories come back to an empty ledger in either order.
-pub fn require_an_empty_ledger_to_take(reported: &Script, unreported: &Script) {
+fn require_an_empty_ledger_to_take(reported: &Script, unreported: &Script) {
     let [stale, kept] = [unreported.receipts(HOLDER), reported.receipts(BYSTANDER)];
     for [first, second] in [[&stale, &kept], [&kept, &stale]] {
         let mut script = Script::started(3, &[], false);
@@ -227,7 +227,7 @@ pub fn require_an_empty_ledger_to_take(reported: &Script, unreported: &Script) {
         assert_eq!(
             verdict(&script),
             verdict(reported),
-            "BUG: the times have changed"
+            "the times have changed"
         );
     }
 }
@@ -296,4 +296,93 @@ fn a_request_that_a_resumed_hub_took_without_the_keepers_gives_way_to_the_report
         Call::RestoreRequests(reported.receipts(BYSTANDER)),
     );
     assert_eq!(verdict(&script), verdict(&reported));
+}
+
+#[test]
+fn what_a_resumed_hubs_successor_has_reported_stands_in_an_empty_ledger() {
+    for wall_ms in CLOCKS_MS {
+        let mut unreported = three();
+        unreported.wall_ahead_ms = 500_000;
+        let mut reported = three().successor();
+        reported.wall_ahead_ms = wall_ms;
+        (2..=3).for_each(|site| reported.hello_with_lease(site));
+        reported.erase();
+        require_an_empty_ledger_to_take(&reported, &unreported_of_three(unreported));
+    }
+}
+
+#[test]
+fn so_does_what_a_hub_has_reported_that_was_resumed_just_after_its_survey() {
+    let surveyed = || {
+        let mut script = Script::founded(3);
+        script.enrol(HOLDER, PATIENT);
+        script
+    };
+    let mut reported = resumed_without_the_holder(surveyed(), 1_000_000, false);
+    reported.erase();
+    require_an_empty_ledger_to_take(&reported, &unreported_of_three(surveyed()));
+}
+
+/// The third keeper is away, and may know better than these two.
+#[test]
+fn keepers_that_were_restored_confirm_a_decision_but_no_request_until_an_era_begins() {
+    let mut script = three();
+    kill(&mut script, 1..=3);
+    script.pass(50, &[]);
+    for site in BOTH {
+        script.show(Hello {
+            may_have_forgotten: true,
+            ..hello_of(&script, site)
+        });
+    }
+    assert_eq!(script.propose(HOLDER, training(1)).1, Some(Reply::Done));
+    assert_eq!(script.call(HOLDER, Call::erase([PATIENT])), None);
+    assert_eq!(script.stage(), Stage::Accepted);
+
+    script.show(hello_of(&script, 3));
+    let is_told = |(_, said): &(_, ToSite)| matches!(said, ToSite::Reply(_, Reply::Accepted(_)));
+    assert!(script.said.iter().any(is_told));
+}
+
+/// The request is written before the second keeper connects, and so before the new leader's era.
+#[test]
+fn a_request_that_precedes_its_era_is_reported_only_once_the_keepers_have_it_in_that_era() {
+    let mut script = three().successor();
+    script.wall_ahead_ms = 1_000_000;
+    script.hello_with_lease(BYSTANDER);
+    assert_eq!(script.call(BYSTANDER, Call::erase([PATIENT])), None);
+    script.hello_with_lease(3);
+
+    // The ledger is lost as soon as the client is told.
+    let is_told = |(_, said): &(_, ToSite)| matches!(said, ToSite::Reply(_, Reply::Accepted(_)));
+    let told_at = script.said.iter().position(is_told).unwrap();
+    script.said.truncate(told_at);
+    require_an_empty_ledger_to_take(&script, &unreported_of_three(three()));
+}
+
+/// A history that has completed the erasure, and has stood by that through a recovery.
+fn completed_and_recovered() -> Script {
+    let first = completed();
+    let mut script = recovered(&first, first.receipts(HOLDER), &[HOLDER]);
+    script.pass(2 * LEASE_MS, &BOTH);
+    finish(&mut script, &[HOLDER]);
+    script
+}
+
+/// Every copy of the first completion was out of reach, so clients have been told of both.
+#[test]
+fn a_saved_completion_stands_against_one_that_returns_from_a_later_epoch() {
+    let lost = completed_and_recovered();
+    for mut script in [Script::new(), three()] {
+        script.wall_ahead_ms = 1_000_000;
+        script.erase();
+        finish(&mut script, &[HOLDER]);
+        assert!(script.hub.state().epoch() < lost.hub.state().epoch());
+        let shown = verdict(&script);
+        script.show(lost.memory(HOLDER));
+        assert!(script.hub.state().is_halted());
+        let reply = script.call(HOLDER, Call::RestoreRequests(lost.receipts(HOLDER)));
+        assert_eq!(reply, Some(Reply::Done));
+        assert_eq!(verdict(&script), shown);
+    }
 }

@@ -5,7 +5,6 @@ use tamsin_protocol::*;
 use tamsin_site_rules as site;
 
 use crate::doubts::started_without_a_site;
-use crate::eras::{require_an_empty_ledger_to_take, three, unreported_of_three};
 use crate::links::ALIAS;
 use crate::losses::{holder, resumed_site_misses_its_load};
 use crate::lost_links::{alias_waits, erased_after, linked_in_doubt};
@@ -87,14 +86,4 @@ fn a_link_that_was_confirmed_in_doubt_is_followed_if_it_returns_after_a_cold_sta
     });
     assert!(control.status(ALIAS).is_some());
     assert!(!alias_waits(&cold), "BUG: the link is only a draft");
-}
-
-#[test]
-#[should_panic(expected = "BUG")]
-fn reported_times_stand_in_an_empty_ledger_after_resumed_hubs_have_changed_their_leader() {
-    let mut reported = three().successor();
-    reported.wall_ahead_ms = 1_000_000;
-    (2..=3).for_each(|site| reported.hello_with_lease(site));
-    reported.erase();
-    require_an_empty_ledger_to_take(&reported, &unreported_of_three(three()));
 }
