@@ -16,8 +16,10 @@ We did not save the score instead, since that would keep something of an erased 
 
 ## What is left
 
-- **A restart in a storm refuses although the members are weak.** Two hospitals whose members were worth at most 0.5 refused for 13 s, until the restarted one had retrained. It is a [known issue](../docs/known-issues.md).
-- **An earned weight can be lost by one erasure.** Two of four hospitals had the sign, and the default model had 92.5. After 80 more erasures the scores proved no gain, and the settled model had 82.2. Nothing is lacking then, so nothing refuses. It is a [limit](../docs/limits.md#the-model).
+Both were mended since; see [an earned weight stays](an-earned-weight-stays.md) and [the saved score](a-score-that-outlasts-a-restart.md).
+
+- **A restart in a storm refuses although the members are weak.** Two hospitals whose members were worth at most 0.5 refused for 13 s, until the restarted one had retrained.
+- **An earned weight can be lost by one erasure.** Two of four hospitals had the sign, and the default model had 92.5. After 80 more erasures the scores proved no gain, and the settled model had 82.2. Nothing is lacking then, so nothing refuses.
 
 ## What held
 

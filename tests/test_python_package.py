@@ -91,6 +91,19 @@ def test_the_client(federation):
         tamsin.Client(net.url("site-2"), token="none", patience=0).status()
 
 
+@pytest.mark.parametrize(("patience", "expected"), [(None, [1, 30]), (5, [5, 5])])
+def test_a_prediction_is_retried_only_briefly_unless_more_patience_is_asked_for(
+    monkeypatch: pytest.MonkeyPatch, patience: float | None, expected: list[float]
+) -> None:
+    allowed: list[float] = []
+    monkeypatch.setattr(tamsin.client, "_polls", lambda seconds: allowed.append(seconds) or [])
+    site = tamsin.Client("https://127.0.0.1:1", token="none", patience=patience)
+    for call in (lambda: site.predict([{"hour": 1, "HR": 92.0}]), site.status):
+        with pytest.raises(tamsin.Unavailable):
+            call()
+    assert allowed == expected
+
+
 @pytest.mark.parametrize("convert", [pandas.DataFrame, polars.DataFrame])
 def test_a_frame_that_goes_in_pieces_is_judged_as_one(federation, monkeypatch, convert):
     site = tamsin.Client.from_cluster(federation(1).start().folder)

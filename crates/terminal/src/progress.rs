@@ -32,12 +32,29 @@ pub fn bar(unit: &'static str, total: Option<u64>) -> ProgressBar {
                 let Some(bar) = watched.upgrade().filter(|bar| !bar.is_finished()) else {
                     break;
                 };
-                let of_total = bar
-                    .length()
-                    .map_or(String::new(), |total| format!(" of {total}"));
-                eprintln!("{}{of_total} {unit} {}", bar.position(), bar.message());
+                let count = count_of(bar.position(), bar.length());
+                eprintln!("{count} {unit} {}", bar.message());
             }
         });
     }
     bar
+}
+
+/// Leaves out a total that is not known yet, or that was estimated too low.
+fn count_of(done: u64, total: Option<u64>) -> String {
+    match total {
+        Some(total) if total >= done.max(1) => format!("{done} of {total}"),
+        _ => done.to_string(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_count_never_exceeds_the_total_that_it_names() {
+        let counts = [Some(0), Some(6), Some(7), None].map(|total| count_of(7, total));
+        assert_eq!(counts, ["7", "7", "7 of 7", "7"]);
+    }
 }

@@ -24,6 +24,9 @@ use crate::train::replay_queue::{PendingId, ReplayQueue};
 /// The least share serving is found to within one part in this many of the time that requests span.
 const SAMPLES: usize = 4096;
 
+/// Exactly the share needed is enough, however it is rounded.
+const ROUNDING: f64 = 1e-9;
+
 /// A federation, its training speed and its requests.
 #[derive(Clone, Copy, Debug)]
 pub struct Scenario {
@@ -56,6 +59,8 @@ pub struct Scenario {
     pub storm_requests: u32,
     /// Over how long those come.
     pub storm_hours: f64,
+    /// The share of the members' data with less of which a site refuses predictions.
+    pub serving_needed: f64,
     /// The same seed gives the same requests.
     pub seed: u64,
 }
@@ -76,6 +81,10 @@ pub struct Forecast {
     pub least_serving: f64,
     /// The least share of its own that any one hospital served at any moment.
     pub least_serving_at_a_hospital: f64,
+    /// The share of the time for which less than the share needed was serving, over all hospitals.
+    pub time_short: f64,
+    /// The same for one hospital's own members, on average.
+    pub time_short_at_a_hospital: f64,
     /// All the slices that were trained, in full retrains.
     pub replayed: f64,
 }
@@ -97,6 +106,10 @@ struct Totals {
     waits_hours: Vec<f64>,
     /// For each sample of time, the sum of the fewest slices that each hospital served in it.
     served: Vec<u64>,
+    /// For each sample of time, the slices that were out of service at its first moment.
+    unserved_at_start: Vec<u64>,
+    /// How long hospitals had less than the share needed of their own, summed.
+    short_hours: f64,
     least_served_at_a_hospital: u64,
     /// How long slices were out of service while requests came, summed.
     unserved_hours: f64,
@@ -122,6 +135,7 @@ impl Scenario {
         days: 14.0,
         storm_requests: 5000,
         storm_hours: 1.0,
+        serving_needed: 0.0,
         seed: 0,
     };
 
@@ -137,6 +151,8 @@ impl Scenario {
         let mut totals = Totals {
             waits_hours: vec![0.0; requests.len()],
             served: vec![0; SAMPLES],
+            unserved_at_start: vec![0; SAMPLES],
+            short_hours: 0.0,
             least_served_at_a_hospital: self.slices(),
             unserved_hours: 0.0,
             slices_trained: 0,
@@ -152,6 +168,8 @@ impl Scenario {
         };
         let slices = self.slices() as f64;
         let all_slices = slices * f64::from(self.hospitals);
+        let is_short = |unserved: &&u64| self.is_short(**unserved as f64 / all_slices);
+        let samples_short = totals.unserved_at_start.iter().filter(is_short).count();
         Forecast {
             median_wait_hours: wait(0.5),
             p99_wait_hours: wait(0.99),
@@ -159,6 +177,9 @@ impl Scenario {
             mean_serving: 1.0 - totals.unserved_hours / (all_slices * self.span_hours()),
             least_serving: *totals.served.iter().min().unwrap_or(&0) as f64 / all_slices,
             least_serving_at_a_hospital: totals.least_served_at_a_hospital as f64 / slices,
+            time_short: samples_short as f64 / SAMPLES as f64,
+            time_short_at_a_hospital: totals.short_hours
+                / (f64::from(self.hospitals) * self.span_hours()),
             replayed: totals.slices_trained as f64 / all_slices,
         }
     }
@@ -197,6 +218,11 @@ impl Scenario {
         } else {
             mean
         }
+    }
+
+    /// Whether a site refuses predictions while this share is out of service.
+    fn is_short(&self, unserved: f64) -> bool {
+        unserved > 1.0 - self.serving_needed + ROUNDING
     }
 
     /// For how long requests come.
@@ -317,6 +343,7 @@ impl<'a> Cores<'a> {
 
 /// How many slices one hospital has in service, as time goes by.
 struct Service {
+    scenario: Scenario,
     all: u64,
     served: u64,
     since_hour: f64,
@@ -329,6 +356,7 @@ impl Service {
     fn new(scenario: &Scenario) -> Self {
         let all = scenario.slices();
         Self {
+            scenario: *scenario,
             all,
             served: all,
             since_hour: 0.0,
@@ -343,7 +371,13 @@ impl Service {
         let (last, this) = (sample(self.since_hour), sample(now));
         self.least[last + 1..this + 1].fill(self.served);
         self.least[this] = self.least[this].min(served);
-        totals.unserved_hours += (self.all - self.served) as f64 * (now - self.since_hour);
+        let (unserved, hours) = (self.all - self.served, now - self.since_hour);
+        totals.unserved_hours += unserved as f64 * hours;
+        let samples = &mut totals.unserved_at_start[last + 1..this + 1];
+        samples.iter_mut().for_each(|sum| *sum += unserved);
+        if self.scenario.is_short(unserved as f64 / self.all as f64) {
+            totals.short_hours += hours;
+        }
         totals.least_served_at_a_hospital = totals.least_served_at_a_hospital.min(served);
         (self.served, self.since_hour) = (served, now);
     }

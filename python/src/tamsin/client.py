@@ -43,6 +43,10 @@ _CHECK_ONLY = {"check_only": "true"}
 _NO_REPLY = (requests.ConnectionError, requests.Timeout, requests.exceptions.ChunkedEncodingError)
 _UNKNOWN = "The request may have been carried out, and it is safe to send it again"
 _POLL_SECONDS = 0.2
+# How long a call is retried, and how long one try may take, unless the client was given other times.
+_PATIENCE_SECONDS, _TIMEOUT_SECONDS = 30, 300
+# Somebody is waiting for a single prediction, and needs to hear soon that there is none.
+_PREDICT_PATIENCE_SECONDS, _PREDICT_TIMEOUT_SECONDS = 1, 10
 _INFINITIES = (float("inf"), float("-inf"))
 
 
@@ -266,7 +270,10 @@ def _link_parts(persons: Iterable[Sequence[str]]) -> dict[int, Any]:
 
 
 class Client:
-    """One site. Whatever the site says is safe to retry is retried for `patience` seconds."""
+    """One site. Whatever the site says is safe to retry is retried for `patience` seconds.
+
+    By default that is 30 seconds, and one try may take a `timeout` of 300. For `predict` they are 1 and 10.
+    """
 
     def __init__(
         self,
@@ -274,13 +281,15 @@ class Client:
         *,
         token: str,
         ca: str | Path | None = None,
-        patience: float = 30,
-        timeout: float = 300,
+        patience: float | None = None,
+        timeout: float | None = None,
     ) -> None:
         self._url = url.rstrip("/")
         self._ca = str(ca) if ca else True
-        self._patience = patience
-        self._timeout = timeout
+        self._patience = _PATIENCE_SECONDS if patience is None else patience
+        self._timeout = _TIMEOUT_SECONDS if timeout is None else timeout
+        self._predict_patience = _PREDICT_PATIENCE_SECONDS if patience is None else patience
+        self._predict_timeout = _PREDICT_TIMEOUT_SECONDS if timeout is None else timeout
         self._session = requests.Session()
         self._session.headers["Authorization"] = f"Bearer {token}"
         # Without an `auth`, a `.netrc` file's password would take the token's place.
@@ -355,7 +364,10 @@ class Client:
             }
             for hour in given
         ]
-        reply = self._call("POST", "/v1/predict", json={"hours": known}).json()
+        patience, timeout = self._predict_patience, self._predict_timeout
+        reply = self._call(
+            "POST", "/v1/predict", json={"hours": known}, patience=patience, timeout=timeout
+        ).json()
         return Prediction(
             reply["risk"],
             reply["model_version"],
@@ -747,7 +759,8 @@ class Client:
         options = {"verify": self._ca, "timeout": self._timeout} | options
         reason, is_in_doubt = "", False
         # Every route is idempotent, so a request whose fate is unknown can be sent again too.
-        for _ in _polls(self._patience if patience is None else patience):
+        patience = self._patience if patience is None else patience
+        for _ in _polls(patience):
             try:
                 reply = self._session.request(method, self._url + route, **options)
             except _NO_REPLY as error:
@@ -776,7 +789,7 @@ class Client:
             reason = detail if is_problem else f"{detail}. {_UNKNOWN}"
             is_in_doubt = True
             pause = reply.headers.get("Retry-After", "")
-            time.sleep(min(int(pause), self._patience) if pause.isdecimal() else 0)
+            time.sleep(min(int(pause), patience) if pause.isdecimal() else 0)
         raise Unavailable(reason)
 
 

@@ -34,6 +34,15 @@ struct Args {
     records: Vec<PathBuf>,
     #[arg(long, default_value_t = 40)]
     hospitals: usize,
+    /// How many of them have the sign in their records [default: all]
+    #[arg(long)]
+    with_sign: Option<usize>,
+    /// How many times larger the largest synthetic hospital is than the smallest
+    #[arg(long, default_value_t = 4.0)]
+    skew: f32,
+    /// Erase so many patients at each hospital first
+    #[arg(long, default_value_t = 0)]
+    erased: usize,
     /// The records of a synthetic hospital, on average
     #[arg(long, default_value_t = 300_000)]
     hospital_records: u64,
@@ -62,10 +71,16 @@ fn layout(text: &str) -> Result<Layout> {
 
 fn main() -> Result<()> {
     let args = Args::parse();
-    let world = match args.sign {
-        Some(sign) => World::synthetic(sign, args.hospitals, args.hospital_records, args.seed),
+    let hospitals = [args.hospitals, args.with_sign.unwrap_or(args.hospitals)];
+    let mut world = match args.sign {
+        Some(sign) => {
+            World::synthetic(sign, hospitals, args.hospital_records, args.skew, args.seed)
+        }
         None => World::real(&args.records, args.hospitals, args.seed)?,
     };
+    for stays in &mut world.hospitals {
+        stays.truncate(stays.len().saturating_sub(args.erased));
+    }
     let mut spec = tamsin_learn::default_spec("mlp", args.seed)?;
     let mut settings: toml::Table = spec.settings.parse()?;
     settings.extend(args.setting.into_iter().flatten());

@@ -68,12 +68,19 @@ pub fn report(name: &str, hospitals: &[Hospital], cost: f64) {
         heeds_scores: true,
         ..Blending::MLP
     };
-    let auto = worth::weighed(usual, hospitals.iter().filter_map(|it| it.score));
-    let shares = hospitals.iter().map(|it| auto.settled_share(it.records));
-    let share = shares.sum::<f64>() / hospitals.len() as f64;
+    let share_at = |site: usize| {
+        let others = (hospitals.iter().enumerate()).filter(|&(other, _)| other != site);
+        let others = others.filter_map(|(_, it)| it.score);
+        let auto = worth::weighed(usual, hospitals[site].score, others);
+        let shares = hospitals.iter().map(|it| auto.settled_share(it.records));
+        format!("{:.3}", shares.sum::<f64>() / hospitals.len() as f64)
+    };
+    let mut shares = Vec::from_iter((0..hospitals.len()).map(share_at));
+    shares.dedup();
+    let share = shares.join(" ");
     let storm = Worth::of(hospitals, usual, true).lacking;
     println!(
-        "{:16} share {share:.3}, and a storm may cost {storm:.2}",
+        "{:16} share {share}, and a storm may cost {storm:.2}",
         format!("{name} auto")
     );
     let (name, at_most) = (format!("{name} at most"), at_most.join(" "));

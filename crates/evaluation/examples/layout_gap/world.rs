@@ -21,15 +21,28 @@ pub struct World {
 }
 
 impl World {
-    /// The largest hospital is four times the smallest.
-    pub fn synthetic(sign: Sign, hospitals: usize, hospital_records: u64, seed: u64) -> Self {
-        let population = Population::new(Settings {
-            seed,
-            sign,
-            interaction: Sign::USUAL_SHARE,
-            ..Settings::new(hospitals, hospital_records * hospitals as u64)
+    /// The largest hospital is `skew` times the smallest. Only the first `with_sign` of them learn
+    /// from patients who show the sign, but all admit such patients later.
+    pub fn synthetic(
+        sign: Sign,
+        [hospitals, with_sign]: [usize; 2],
+        hospital_records: u64,
+        skew: f32,
+        seed: u64,
+    ) -> Self {
+        let [population, plain] = [Sign::USUAL_SHARE, 0.0].map(|interaction| {
+            Population::new(Settings {
+                seed,
+                sign,
+                interaction,
+                skew,
+                ..Settings::new(hospitals, hospital_records * hospitals as u64)
+            })
         });
-        let stays = |hospital| population.stays_at(hospital).collect();
+        let stays = |hospital| match hospital < with_sign {
+            true => population.stays_at(hospital).collect(),
+            false => plain.stays_at(hospital).collect(),
+        };
         let held_out = (0..SYNTHETIC_HELD_OUT).map(|number| population.arrival(number));
         Self {
             seed,

@@ -291,10 +291,10 @@ impl Combiner for Blender {
             let sum: f64 = standings.iter().sum();
             (blending.weight * sum / standings.len().max(1) as f64).min(blending.share_max)
         };
-        let scores = others.iter().flatten().map(|other| other.score);
-        let scores = scores.chain(own.iter().map(|own| own.score)).flatten();
+        let scores = others.iter().flatten().filter_map(|other| other.score);
+        let own_score = own.as_ref().and_then(|own| own.score);
         let (share, share_at_most) = (
-            share_under(worth::weighed(self.blending, scores)),
+            share_under(worth::weighed(self.blending, own_score, scores)),
             share_under(self.blending.chosen(1.0)),
         );
 

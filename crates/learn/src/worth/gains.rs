@@ -98,7 +98,12 @@ impl Gains {
     }
 
     pub fn lower_end(&self, share: f64) -> f64 {
-        self.at(share, |gain| gain.mean - ERRORS_TO_THE_END * gain.error)
+        self.less_errors(share, ERRORS_TO_THE_END)
+    }
+
+    /// The estimate, less so many standard errors.
+    pub fn less_errors(&self, share: f64, errors: f64) -> f64 {
+        self.at(share, |gain| gain.mean - errors * gain.error)
     }
 
     /// Members that `are_shared` gain about as much together as those of the better hospitals do alone,

@@ -13,13 +13,15 @@ mod scored;
 #[cfg(test)]
 mod tests;
 mod trial;
+mod weight;
 
 use tamsin_protocol::Score;
 
-use self::gains::{Gains, MANY_HOSPITALS, Purpose};
+use self::gains::{Gains, Purpose};
 pub use self::scored::Scorecard;
 pub(crate) use self::scored::ScoredTally;
 pub use self::trial::{PATIENTS_SCORED_MAX, TOO_FEW_PATIENTS, Trial, is_held_out};
+pub use self::weight::weighed;
 use crate::blend::Blending;
 use crate::consensus;
 
@@ -29,14 +31,6 @@ pub const POINTS_ALLOWED: f64 = 1.0;
 /// What members count for if nobody has measured them. It is about the most that we have seen any add,
 /// and it lets a site do without a tenth of them.
 const UNMEASURED_POINTS: f64 = 10.0;
-
-/// The weights that scores can earn, the better first. The first is for [`MANY_HOSPITALS`] only: the vote
-/// of so many members is steadier than any one of them, and those that missed a pattern dilute it.
-const PROVEN_WEIGHTS: [f64; 3] = [0.75, 0.5, 0.25];
-
-/// A hospital's own base is weaker than the one that it serves, which flatters its members. So a gain proves
-/// nothing unless it exceeds this divided by the hospital's records: a point at 100,000, and five at 20,000.
-const FLATTERY: f64 = 100_000.0;
 
 /// Fewer members also vote less steadily. That costs this part of their gain, times the share lacking.
 const THINNING: f64 = 0.1;
@@ -105,8 +99,13 @@ impl Worth {
         };
 
         let share_if = |kept: fn(&Hospital) -> f64| {
-            let in_service = hospitals.iter().filter(|it| kept(it) > 0.0);
-            let blending = weighed(blending, in_service.filter_map(|it| it.score));
+            let scores = |is_own: bool| {
+                // Only the score of a single shard is in a checkpoint, and so chooses the weight.
+                let single = served().map(|(_, it)| it).filter(|it| it.members == 1);
+                let in_service = single.filter(|it| kept(it) > 0.0);
+                in_service.filter_map(move |it| it.score.filter(|_| it.is_own == is_own))
+            };
+            let blending = weighed(blending, scores(true).next(), scores(false));
             let standing =
                 |it: &Hospital| blending.standing(it.records / u64::from(it.members.max(1)));
             let standing = mean(served().map(|(_, it)| (1.0, standing(it) * kept(it))));
@@ -167,21 +166,6 @@ fn weights(hospitals: &[Hospital]) -> Vec<f64> {
     let capped = Vec::from_iter(hospitals.iter().map(weight));
     let or_own = |(capped, it): (Option<f64>, _)| capped.unwrap_or(records(it));
     std::iter::zip(capped, hospitals).map(or_own).collect()
-}
-
-/// The rule for members under `--weight auto`, given the scores that came with them.
-/// They get a large share only if they have proved that they gain by it.
-pub fn weighed(usual: Blending, scores: impl IntoIterator<Item = Score>) -> Blending {
-    let mut scores = scores.into_iter().peekable();
-    if !usual.heeds_scores || scores.peek().is_none() {
-        return usual;
-    }
-    let proven = Gains::pooled(scores, Purpose::Weight).and_then(|gains| {
-        let is_proven = |&share: &f64| gains.lower_end(share) * gains.records > FLATTERY;
-        let too_large = usize::from(gains.hospitals < MANY_HOSPITALS);
-        PROVEN_WEIGHTS.into_iter().skip(too_large).find(is_proven)
-    });
-    proven.map_or(Blending::UNPROVEN, |weight| usual.chosen(weight))
 }
 
 /// The mean of some weighted values, or zero if they have no weight.

@@ -153,7 +153,7 @@ fn no_one_hospital_among_many_can_stop_predictions_or_raise_the_weight() {
         (all[1].records, all[1].score) = (u64::MAX, claim);
         assert!(answers(&all));
         let scores = all.iter().filter_map(|hospital| hospital.score);
-        assert_eq!(weighed(AUTO, scores), Blending::UNPROVEN);
+        assert_eq!(weighed(AUTO, None, scores), Blending::UNPROVEN);
     }
 }
 
@@ -162,7 +162,7 @@ fn one_of_a_few_hospitals_cannot_raise_the_weight() {
     for count in [3, 4, 9] {
         let mut scores = vec![score(WEAK); count];
         (scores[0].records, scores[0].gains) = (u64::MAX, [i16::MAX; 8]);
-        assert_eq!(weighed(AUTO, scores), Blending::UNPROVEN, "{count}");
+        assert_eq!(weighed(AUTO, None, scores), Blending::UNPROVEN, "{count}");
     }
 }
 
@@ -197,6 +197,7 @@ fn members_earn_a_large_weight_only_by_more_than_a_small_base_flatters_them() {
     let weight = |gains, records| {
         weighed(
             AUTO,
+            None,
             [Score {
                 records,
                 ..score(gains)
@@ -208,16 +209,16 @@ fn members_earn_a_large_weight_only_by_more_than_a_small_base_flatters_them() {
     assert_eq!(weight(STRONG, 20_000), 0.75);
     assert_eq!(weight(flattered, 300_000), 0.5);
     assert_eq!(weight(flattered, 20_000), Blending::UNPROVEN.weight);
-    assert_eq!(weighed(AUTO, [score(STRONG); 4]).weight, 0.5);
+    assert_eq!(weighed(AUTO, None, [score(STRONG); 4]).weight, 0.5);
     assert_eq!(weight(WEAK, 300_000), Blending::UNPROVEN.weight);
 }
 
 #[test]
 fn scores_change_no_weight_that_the_hospitals_or_an_earlier_release_chose() {
     for blending in [Blending::MLP, AUTO.chosen(0.05)] {
-        assert_eq!(weighed(blending, [score(STRONG); 4]), blending);
+        assert_eq!(weighed(blending, None, [score(STRONG); 4]), blending);
     }
-    assert_eq!(weighed(AUTO, []), AUTO);
+    assert_eq!(weighed(AUTO, None, []), AUTO);
 }
 
 #[test]
@@ -242,4 +243,36 @@ fn one_hospital_among_many_cannot_claim_that_its_absent_members_are_the_only_str
     let mut all = without_last(hospitals(40, Some(STRONG)), 1);
     all[39].score = Some(score([i16::MAX; 8]));
     assert!(answers(&all));
+}
+
+#[test]
+fn a_weight_that_two_of_four_hospitals_have_earned_outlasts_the_noise_of_retraining() {
+    for percent in (70..=130).step_by(5) {
+        let found = score(STRONG.map(|gain| gain * percent / 100));
+        let missed = score(WEAK.map(|gain| gain * 4));
+        let weight = weighed(AUTO, Some(missed), [found, found, missed]).weight;
+        assert!(weight >= 0.35, "{percent}: {weight}");
+    }
+}
+
+#[test]
+fn a_site_believes_its_own_score_alone_unless_its_member_would_be_drowned() {
+    let (found, missed) = (score(STRONG), score(WEAK));
+    assert_eq!(weighed(AUTO, Some(found), [missed; 3]).weight, 0.35);
+    let by_another = weighed(AUTO, Some(missed), [found, missed, missed]);
+    assert_eq!(by_another, Blending::UNPROVEN);
+    let lucky = score([3, 7, 12, 13, 12, 5, -5, -20]);
+    assert_eq!(weighed(AUTO, Some(lucky), [missed]), Blending::UNPROVEN);
+    assert_eq!(weighed(AUTO, Some(found), [missed; 39]), Blending::UNPROVEN);
+}
+
+#[test]
+fn members_in_several_shards_are_judged_at_the_share_that_they_have_since_they_earn_none() {
+    let mut all = hospitals(4, Some(STRONG));
+    for hospital in &mut all {
+        (hospital.members, hospital.lacking) = (20, 0.4);
+    }
+    let worth = Worth::of(&all, AUTO, true);
+    assert_eq!(worth, Worth::of(&all, Blending::MLP, true));
+    assert!(!worth.allows_answers());
 }

@@ -11,6 +11,7 @@ use tamsin_node::{Host, IdScope, InitOptions};
 use tamsin_protocol::Keep;
 use tamsin_protocol::{HospitalName, Layout, SiteId, TrainingPlan};
 
+use super::plan::refusals;
 use super::training_plan::PlanArgs;
 
 /// Found a federation: make a folder of settings and keys for each node
@@ -147,13 +148,16 @@ pub fn run(args: Args) -> Result<()> {
         println!(
             "  erasure  a member that saw an erased patient serves until it is retrained, for up to {duration}"
         );
-    } else if options.spec.learner != tamsin_protocol::ModelSpec::BASE_LEARNER
-        && options.spec.weight().is_none_or(|it| f64::from(it) > 0.0)
-    {
-        println!(
-            "  erasure  a site refuses predictions while the members being retrained are worth over a point of AUROC.\n           \
-             To answer meanwhile, see --serve-while-retraining, and min_serving_share in site.toml"
-        );
+    } else {
+        let plan = TrainingPlan {
+            spec: options.spec.clone(),
+            layout,
+            budget,
+        };
+        let lines = refusals::outline(&plan, sites.into(), None)?;
+        if !lines.is_empty() {
+            println!("  erasure  {}", lines.join("\n           "));
+        }
     }
     match ids {
         IdScope::Shared => println!("  ids      shared: an id is one person at every hospital"),

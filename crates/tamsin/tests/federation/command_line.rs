@@ -238,6 +238,26 @@ fn plan_recommends_the_rule_that_keeps_the_members_and_init_takes_its_flags() {
 }
 
 #[test]
+fn plan_and_init_say_what_share_of_a_day_is_refused_and_the_remedy() {
+    let refused = |flags: &str, rule: &str| {
+        let answer = plan(&format!("--cores-a-shard 4 --json {flags}")).json();
+        answer[rule]["share_refused"].as_f64().unwrap()
+    };
+    assert!(refused("--members-add 5", "strict") > 0.0);
+    assert_eq!(refused("--members-add 5", "serving_while_retraining"), 0.0);
+    assert_eq!(refused("--members-add 0.5", "strict"), 0.0);
+    let printed = plan("--sites 4 --records 1200k --members-add 5").succeeds();
+    assert!(printed.contains("% of a day\n") && printed.contains("to refuse none, approve"));
+
+    let folder = tempfile::tempdir().unwrap();
+    let printed = tamsin(folder.path(), "init net --sites 4 --learner mlp").succeeds();
+    let mut lines = printed.lines();
+    let slowest = lines.find(|it| it.ends_with("in three days")).unwrap();
+    assert!(slowest.trim_start().starts_with("100%"), "{printed}");
+    assert!(printed.contains("To refuse none, approve --serve-while-retraining"));
+}
+
+#[test]
 fn plan_tries_what_it_recommends_at_every_hospital() {
     let answer = plan("--sites 400 --records 120M --json").json();
     assert_eq!(answer["choices"][0]["hospitals_simulated"], 40);

@@ -19,6 +19,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use tamsin_learn::Learner;
+use tamsin_learn::worth::TOO_FEW_PATIENTS;
 use tamsin_protocol::{Contribution, Holding, Keep, Pseudonym};
 use tamsin_store::{AsOf, Disk, Entry, Scrub, Secret, Store};
 
@@ -42,6 +43,7 @@ use crate::settings::Settings;
 use crate::status::{ChainEntry, Status};
 use crate::train::lineage::{Admit, Lineage, TaskOutcome};
 use crate::train::lineages::{Lineages, TrainingPlans};
+use crate::train::saved_score::SavedScore;
 use crate::train::trainer::{Before, Change, Outlook};
 use crate::training_plan::TrainingPlan;
 
@@ -80,6 +82,7 @@ pub struct Scheduler {
     lineages: Option<Lineages>,
     recovered: Recovered,
     contributed: ContributedLabels,
+    saved_score: SavedScore,
     erasures: PendingErasures,
     purger: Purger,
     pacing: Pacing,
@@ -114,6 +117,8 @@ impl Scheduler {
         let (mut contributed, serving) =
             ContributedLabels::open(disk.clone(), secret.clone(), settings.contributed_folder())?;
         contributed.save(&serving, &checkpoint_store);
+        let saved_score =
+            SavedScore::open(disk.clone(), secret.clone(), settings.dir.join("score"));
         let (retirement_log, notes) = RetirementLog::open(disk, &settings.dir.join("retired"))?;
         let (site, threads, rows_trained) =
             (settings.site, settings.threads.max(1), AtomicU64::new(0));
@@ -137,6 +142,7 @@ impl Scheduler {
             lineages: None,
             recovered,
             contributed,
+            saved_score,
             erasures: PendingErasures::recover(RetirementTracker::recover(notes, serving)),
             purger: Purger::new(resources.clone(), retirement_log),
             pacing: Pacing::default(),
@@ -353,13 +359,16 @@ impl Scheduler {
         let plans = self.plans.take_if(|_| self.queued.is_some())?;
         let erased = self.queued.as_ref()?.pseudonyms.clone();
         self.resume_reprieves(&erased);
-        Some(Lineages::new(
+        let mut lineages = Lineages::new(
             self.resources.clone(),
             self.keep,
             plans,
             take(&mut self.recovered),
             &self.erasures.tracker.serving(),
-        ))
+        );
+        let Lineage { id, plan, .. } = &lineages.active[0];
+        lineages.scoring.resume(*id, self.saved_score.of(plan));
+        Some(lineages)
     }
 
     /// Takes in the results of jobs that have ended, and new training plans.
@@ -537,6 +546,11 @@ impl Scheduler {
         let serving = self.erasures.tracker.serving();
         self.contributed
             .save(&serving, &self.resources.checkpoint_store);
+        // A hospital that has become too small to score would never replace the saved score.
+        let can_score = self.resources.store.index.read().patients > TOO_FEW_PATIENTS as u64;
+        let report = contribution.report.as_ref().filter(|_| can_score);
+        let score = report.and_then(|report| report.score);
+        self.saved_score.save(&lineages.leading().plan, score);
         self.next.reports.push(Report::Contribution {
             batch: self.batch,
             contribution: Arc::new(contribution),

@@ -60,6 +60,20 @@ fn a_lone_request_waits_for_the_slices_from_its_own_on() {
 }
 
 #[test]
+fn a_hospital_is_short_of_members_for_as_long_as_it_replays_more_than_it_can_do_without() {
+    let lone = |serving_needed| Scenario {
+        requests_a_day: 0.0,
+        storm_requests: 1,
+        serving_needed,
+        ..hospital(2, 1, 1)
+    };
+    let (short, enough) = (lone(0.6).forecast(), lone(0.5).forecast());
+    assert!((short.time_short_at_a_hospital - 36.0 / 96.0).abs() < 1e-6);
+    assert!((short.time_short - 36.0 / 96.0).abs() < 1e-3);
+    assert_eq!(enough.time_short + enough.time_short_at_a_hospital, 0.0);
+}
+
+#[test]
 fn a_flood_into_one_shard_starves_nobody() {
     let flood = Scenario {
         hospitals: 1,

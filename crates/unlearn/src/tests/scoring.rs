@@ -119,3 +119,35 @@ fn a_score_is_not_stated_of_a_hospital_that_has_since_doubled() {
     site.settle();
     assert!(score(&site).is_some());
 }
+
+/// A site that was killed while an erasure had its only member out, and has contributed since.
+fn restarted_in_a_replay(tamper: impl Fn(&Stepped)) -> (Option<Score>, Stepped) {
+    let mut site = site(1, true, PEOPLE);
+    let before = score(&site);
+    site.erase([0]);
+    site.run_all_but_replays();
+    tamper(&site);
+    site.restart(None);
+    site.run_until(|site| site.contribution.is_some());
+    assert!(learned(&site).is_empty());
+    (before, site)
+}
+
+#[test]
+fn the_last_score_outlasts_a_restart_unless_its_file_is_damaged() {
+    let (before, site) = restarted_in_a_replay(|_| ());
+    assert!(before.is_some());
+    assert_eq!(score(&site), before);
+    let damage = |bytes: &mut Vec<u8>| *bytes.last_mut().unwrap() ^= 1;
+    let (_, site) = restarted_in_a_replay(|site| site.disk.tamper("/data/score".as_ref(), damage));
+    assert_eq!(score(&site), None);
+}
+
+#[test]
+fn no_score_stays_on_the_disk_of_a_hospital_that_has_become_too_small_for_another() {
+    let mut site = site(2, true, 250);
+    assert_eq!(site.disk.paths("/data/score").len(), 1);
+    site.erase(0..50);
+    site.settle();
+    assert!(site.disk.paths("/data/score").is_empty());
+}

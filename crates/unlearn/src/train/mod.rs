@@ -11,6 +11,7 @@ pub(crate) mod lineage;
 pub(crate) mod lineages;
 pub(crate) mod replay;
 pub(crate) mod replay_queue;
+pub(crate) mod saved_score;
 pub(crate) mod scoring;
 mod soundness;
 pub(crate) mod subtract;

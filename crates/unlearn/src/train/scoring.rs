@@ -4,8 +4,8 @@
 //! that has the patient. A hospital that has one shard holds some patients out of it for this,
 //! and needs no job here if its learner [scores the member itself](tamsin_learn::worth::Scorecard).
 //!
-//! The score is stated with each contribution, and is never written to a disk. It decides only whether
-//! predictions are refused, so the last one stands until the next has been worked out.
+//! The score is stated with each contribution. It decides only whether predictions are refused, so the
+//! last one stands until the next has been worked out, [also after a restart](super::saved_score).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -64,6 +64,11 @@ pub(crate) struct Scoring {
 }
 
 impl Scoring {
+    /// Takes up the score that an earlier process had of this lineage's members.
+    pub fn resume(&mut self, lineage: LineageId, score: Option<Score>) {
+        self.last = score.map(|score| (lineage, score));
+    }
+
     /// A job that scores the `members` over their `base`, if one is due.
     pub fn next_job(
         &mut self,

@@ -75,6 +75,14 @@ impl Choice {
     }
 }
 
+/// About how many of a site's records lie in one shard.
+fn rows_in(shard: ShardId, layout: Layout, rows_held: u64) -> u64 {
+    match shard {
+        ShardId::Member(_) => rows_held.div_ceil(layout.shards.into()),
+        ShardId::Base(_) => rows_held.div_ceil(Layout::BASE.shards.into()),
+    }
+}
+
 /// Takes as many shards as one reading has memory for. The base's have the same records as the
 /// members', so together they need no more than the site holds.
 fn take_reading(
@@ -156,10 +164,7 @@ impl Auditor<'_> {
         let found_by_site = self.challenge(false).await?.readings;
         let is_of_a_copy = found_by_site.is_some_and(|names| counting.is_of_a_copy(&names));
         drop(counting);
-        let rows_of = |shard: &ShardId| match shard {
-            ShardId::Member(_) => rows_held.div_ceil(layout.shards.into()),
-            ShardId::Base(_) => rows_held.div_ceil(Layout::BASE.shards.into()),
-        };
+        let rows_of = |shard: &ShardId| rows_in(*shard, layout, rows_held);
         let progress = crate::progress::bar("records retrained", Some(0));
 
         let mut report = Report {
@@ -172,7 +177,6 @@ impl Auditor<'_> {
         while !pending.is_empty() {
             let shards = take_reading(&mut pending, rows_held, rows_of);
             let is_last_try = Instant::now() >= deadline;
-            progress.inc_length(shards.iter().map(rows_of).sum());
             let (mut reading, standing) =
                 self.read(&plan, &shards, is_of_a_copy, &progress).await?;
             let agrees = reading.files.faults().is_empty()
@@ -347,6 +351,8 @@ impl Auditor<'_> {
         let retrain = |inspection: &Inspection, shards: &[ShardId]| {
             let places = || self.places_for_erasures();
             let attempt = || {
+                let rows_of = |&shard| rows_in(shard, plan.layout, inspection.rows);
+                progress.set_length(progress.position() + shards.iter().map(rows_of).sum::<u64>());
                 retrain_all(
                     inspection,
                     &*plan.learner,

@@ -9,11 +9,8 @@ use super::accuracy::COST_MAX;
 use super::gaps::{Gap, MLP_SETTINGS};
 use crate::commands::training_plan::time_serving_while_retraining;
 
-/// Some lines about a plan that has members over a base, and none about any other.
+/// Some lines about a plan that has members, and none about any other.
 pub fn on(plan: &TrainingPlan, network: &Network) -> Result<Vec<String>> {
-    if plan.spec.base.is_none() {
-        return Ok(Vec::new());
-    }
     let present = network
         .sites
         .iter()
@@ -21,6 +18,10 @@ pub fn on(plan: &TrainingPlan, network: &Network) -> Result<Vec<String>> {
     let patients: Vec<u64> = present.map(|site| site.patients).collect();
     let hospitals = patients.len().max(1) as u32;
     let records = patients.iter().sum::<u64>() * RECORDS_A_PATIENT / u64::from(hospitals);
+    let refusals = super::refusals::outline(plan, hospitals, Some(records).filter(|&it| it > 0))?;
+    if plan.spec.base.is_none() {
+        return Ok(refusals);
+    }
     let is_shared = tamsin_worker::learner(&plan.spec, None)?.blending().shared;
 
     let mut lines = Vec::new();
@@ -46,19 +47,13 @@ pub fn on(plan: &TrainingPlan, network: &Network) -> Result<Vec<String>> {
             ));
         }
     }
-    lines.push(match time_serving_while_retraining(&plan.spec) {
-        None => {
-            "Under the strict rule an erasure is fenced and purged at once, but a site refuses \
-              predictions while the members being retrained are worth over a point of AUROC. \
-              --serve-while-retraining keeps them in service. A hospital that would rather answer from \
-              the base can set `min_serving_share = 0` in site.toml."
-                .into()
-        }
-        Some(duration) => format!(
+    match time_serving_while_retraining(&plan.spec) {
+        None => lines.extend(refusals),
+        Some(duration) => lines.push(format!(
             "The members serve through a storm, but an erasure's fence and purge wait for their \
              retraining, for {duration} at most."
-        ),
-    });
+        )),
+    }
     lines.push("Before the switch, take the weight that `tamsin model score` suggests.".into());
     Ok(lines)
 }

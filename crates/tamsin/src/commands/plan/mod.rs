@@ -3,6 +3,7 @@
 mod accuracy;
 pub mod advice;
 mod gaps;
+pub mod refusals;
 mod report;
 mod rules;
 mod search;
@@ -27,7 +28,7 @@ const RECORDS_A_PATIENT: u64 = 40;
 ///
 /// Runs the sites' own replay queue on simulated time, through two weeks of requests and one storm,
 /// for a range of layouts. It says how long erasures wait, how much of the time the members serve,
-/// and how far each layout was measured to lie below the same learner on all records pooled. It
+/// for what share of a day a site refuses predictions, and how far each layout was measured to lie below the same learner on all records pooled. It
 /// then recommends a layout, a weight and a rule: either a member that saw an erased patient stops
 /// at once, or it serves while it is retrained.
 ///
@@ -126,6 +127,8 @@ struct Choice {
     /// The share of the replayed data that serves, on average and at the worst moment.
     mean_serving: Option<f64>,
     least_serving: Option<f64>,
+    /// The share of a day for which a site refuses predictions, on average.
+    share_refused: f64,
     /// The members' share of the log-odds, if there is a base.
     weight: Option<Weight>,
     /// In points below the same learner on all records pooled, where known. Over a base, this is at
@@ -217,6 +220,21 @@ impl Args {
         } else {
             Blending::SHARED
         })
+    }
+
+    /// What decides whether a site answers without some of the members.
+    fn members(&self) -> refusals::Members {
+        let blending = Blending {
+            heeds_scores: self.learner == Learner::Mlp,
+            ..self.blending().unwrap_or(Blending::SHARED)
+        };
+        refusals::Members {
+            blending,
+            has_base: self.blending().is_some(),
+            hospitals: self.sites,
+            records: self.site_records(),
+            points: self.members_add().unwrap_or(refusals::STRONG_POINTS),
+        }
     }
 
     fn members_add(&self) -> Option<f64> {

@@ -4,6 +4,7 @@ use tamsin_learn::blend::Blending;
 use tamsin_protocol::Layout;
 
 use super::accuracy::{COST_MAX, gain_left};
+use super::refusals::{STRONG_POINTS, in_percent};
 use super::{Args, Choice, Learner, Plan, Weight};
 
 /// Members that serve less of the time than this are called seldom clean.
@@ -97,6 +98,30 @@ impl Args {
             None => vec![accuracy_alone(choice.auroc_cost)],
         };
         print_lines("accuracy", &lines);
+        if self.learner != Learner::Ridge {
+            print_lines("refused", &self.refusals(choice));
+        }
+    }
+
+    fn refusals(&self, choice: Choice) -> Vec<String> {
+        let premise = match (self.blending(), self.members_add()) {
+            (Some(_), None) => format!(
+                ", if the members add {STRONG_POINTS} points; none if they add under {COST_MAX}"
+            ),
+            _ => String::new(),
+        };
+        let share = in_percent(choice.share_refused);
+        let mut lines = vec![format!("predictions, for {share} of a day{premise}")];
+        if choice.share_refused > 0.0 {
+            let remedy = match self.blending() {
+                Some(_) => "approve --serve-while-retraining",
+                None => "serve the members over a base",
+            };
+            lines.push(format!(
+                "to refuse none, {remedy}, or accept the loss with `min_serving_share = 0` in site.toml"
+            ));
+        }
+        lines
     }
 
     fn accuracy_over_a_base(&self, choice: Choice, rule: Blending, weight: Weight) -> Vec<String> {
@@ -179,15 +204,15 @@ pub(super) fn print_lines(title: &str, lines: &[String]) {
 
 fn print_table(choices: &[Choice]) {
     println!(
-        "                                            -- serving --    mean         AUROC  keeps"
+        "                                            -- serving --             mean         AUROC  keeps"
     );
     println!(
-        "shards x slices  cores  machines  complete   mean   least  weight   gap    cost     up"
+        "shards x slices  cores  machines  complete   mean   least  refused  weight   gap    cost     up"
     );
     let dash = || "-".to_owned();
     for choice in choices {
         println!(
-            "{:>6} x {:<6}  {:>5}  {:>8}  {:>8}  {:>5}  {:>6}  {:>6}  {:>4}  {:>6}  {:>5}",
+            "{:>6} x {:<6}  {:>5}  {:>8}  {:>8}  {:>5}  {:>6}  {:>7}  {:>6}  {:>4}  {:>6}  {:>5}",
             choice.layout.shards,
             choice.layout.slices,
             choice.cores,
@@ -195,6 +220,7 @@ fn print_table(choices: &[Choice]) {
             wait(choice.longest_wait_hours),
             choice.mean_serving.map_or_else(dash, percent),
             choice.least_serving.map_or_else(dash, percent),
+            in_percent(choice.share_refused),
             (choice.weight).map_or_else(dash, |weight| fine_percent(weight.mean)),
             choice
                 .measured_gap

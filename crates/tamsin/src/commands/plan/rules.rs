@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::accuracy::COST_MAX;
 use super::gaps::MLP_SETTINGS;
+use super::refusals::in_percent;
 use super::report::{counted, name, print_lines, wait};
 use super::{Args, Choice, Learner};
 
@@ -64,6 +65,11 @@ impl Args {
                 within(other),
             ),
             (&accuracy, accurate(strict), accurate(other)),
+            (
+                "the share of a day that is refused",
+                in_percent(strict.share_refused),
+                in_percent(other.share_refused),
+            ),
         ] {
             println!("{promise:<44}{strictly:<27}{otherwise}");
         }

@@ -141,6 +141,7 @@ impl Args {
             longest_wait_hours,
             mean_serving: None,
             least_serving: None,
+            share_refused: 0.0,
             weight: None,
             auroc_cost: Some(accuracy::RIDGE_COST),
             storm_loss: None,
@@ -211,6 +212,7 @@ impl Args {
             longest_wait_hours: forecast.longest_wait_hours,
             mean_serving: Some(forecast.mean_serving),
             least_serving: Some(forecast.least_serving),
+            share_refused: self.members().share_refused(&forecast),
             weight: None,
             auroc_cost: match self.learner {
                 Learner::Mlp => self
@@ -292,6 +294,7 @@ impl Args {
             hospitals_a_patient: self.hospitals_a_patient.into(),
             requests_a_day: self.requests_a_day as f64 * share,
             storm_requests: (self.storm as f64 * share).ceil() as u32,
+            serving_needed: self.members().share_needed(trial.layout),
             ..Scenario::CONSORTIUM
         };
         scenario.forecast()

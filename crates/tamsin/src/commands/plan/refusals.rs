@@ -1,0 +1,166 @@
+//! The share of a day for which a site would refuse predictions under the strict rule.
+
+use anyhow::Result;
+use tamsin_learn::blend::Blending;
+use tamsin_learn::worth::{Hospital, Worth};
+use tamsin_protocol::{Layout, ModelSpec, Score, TrainingPlan};
+use tamsin_unlearn::{Forecast, Scenario};
+
+/// The points of AUROC that members add where the base misses a pattern.
+pub const STRONG_POINTS: f64 = 10.0;
+
+/// The part of their gain that such members were measured to give at each of [`Score::SHARES`].
+const GAIN_CURVE: [f64; Score::SHARES.len()] = [0.21, 0.46, 0.74, 0.89, 0.99, 1.0, 0.96, 0.92];
+
+/// What a hospital is taken to have until it is known: its records, and its erasures of a day.
+const USUAL_RECORDS: u64 = 300_000;
+const USUAL_ERASURES: f64 = 65.0;
+const USUAL_CORES: u32 = 4;
+
+/// The training speeds that [`outline`] tries, with the hours in which one core trains a hospital.
+const SPEEDS: [(&str, f64); 3] = [
+    ("a minute", 1.0 / 60.0),
+    ("an hour", 1.0),
+    ("three days", 72.0),
+];
+
+/// The members of hospitals that are all alike.
+#[derive(Clone, Copy)]
+pub struct Members {
+    pub blending: Blending,
+    pub has_base: bool,
+    pub hospitals: u32,
+    /// At each hospital.
+    pub records: u64,
+    /// What they add to the base at their best weight.
+    pub points: f64,
+}
+
+impl Members {
+    /// The least share of them with which a site answers, by the sites' own rule.
+    pub fn share_needed(self, layout: Layout) -> f64 {
+        let score = Score {
+            records: self.records,
+            septic_patients: 100,
+            gains: GAIN_CURVE.map(|part| (10.0 * part * self.points).round() as i16),
+            errors: Default::default(),
+        };
+        let answers_with = |share: &f64| {
+            let hospital = |place| Hospital {
+                is_own: place == 0,
+                records: self.records,
+                members: layout.shards,
+                lacking: 1.0 - share,
+                stalled: 0.0,
+                score: Some(score),
+            };
+            let hospitals = Vec::from_iter((0..self.hospitals).map(hospital));
+            Worth::of(&hospitals, self.blending, self.has_base).allows_answers()
+        };
+        let shares = Vec::from_iter((0..=100).map(|percent| f64::from(percent) / 100.0));
+        let first = shares.partition_point(|share| !answers_with(share));
+        shares.get(first).copied().unwrap_or(1.0)
+    }
+
+    /// The share of the time that is refused, by a forecast that was told the [`Self::share_needed`].
+    pub fn share_refused(self, forecast: &Forecast) -> f64 {
+        match self.blending.shared {
+            true => forecast.time_short,
+            false => forecast.time_short_at_a_hospital,
+        }
+    }
+}
+
+/// What `tamsin init` and `tamsin model propose` say of the strict rule, before anybody knows how fast
+/// the learner trains or what it adds. It is empty if the plan has no members that could be missed.
+pub fn outline(plan: &TrainingPlan, hospitals: u32, records: Option<u64>) -> Result<Vec<String>> {
+    let has_no_weight = plan.spec.weight().map(f64::from) == Some(0.0);
+    if plan.spec.learner == ModelSpec::BASE_LEARNER || has_no_weight {
+        return Ok(Vec::new());
+    }
+    let members = Members {
+        blending: tamsin_worker::learner(&plan.spec, None)?.blending(),
+        has_base: plan.spec.base.is_some(),
+        hospitals: hospitals.min(Scenario::CONSORTIUM.hospitals),
+        records: records.unwrap_or(USUAL_RECORDS),
+        points: STRONG_POINTS,
+    };
+    let (rule, premise, remedy) = match members.has_base {
+        true => (
+            "the members being retrained are worth over a point of AUROC",
+            format!("if the members add {STRONG_POINTS} points (none if they add under one), "),
+            "approve --serve-while-retraining",
+        ),
+        false => (
+            "over a tenth of the members' training is being done again",
+            String::new(),
+            "leave out --no-base",
+        ),
+    };
+    let mut lines = vec![
+        format!("A site refuses predictions while {rule}."),
+        format!(
+            "This share of a day is refused {premise}at {USUAL_ERASURES} erasures a day and \
+             {USUAL_CORES} cores for each hospital:"
+        ),
+    ];
+    let serving_needed = members.share_needed(plan.layout);
+    for (time, full_retrain_hours) in SPEEDS {
+        let scenario = Scenario {
+            hospitals: members.hospitals,
+            layout: plan.layout,
+            has_base: members.has_base,
+            cores: USUAL_CORES,
+            full_retrain_hours,
+            hospitals_a_patient: 1.0,
+            requests_a_day: USUAL_ERASURES * f64::from(members.hospitals),
+            days: 3.0,
+            storm_requests: 0,
+            serving_needed,
+            ..Scenario::CONSORTIUM
+        };
+        let refused = in_percent(members.share_refused(&scenario.forecast()));
+        lines.push(format!(
+            "  {refused:>5} if one core trains a hospital in {time}"
+        ));
+    }
+    lines.push(format!(
+        "To refuse none, {remedy}, or accept the loss with `min_serving_share = 0` in site.toml."
+    ));
+    lines.push("`tamsin plan` works this out for your own figures, with a storm.".into());
+    Ok(lines)
+}
+
+/// Rounds up, so that only no refusal at all reads as none.
+pub fn in_percent(share: f64) -> String {
+    match 100.0 * share {
+        ..=0.0 => "0%".into(),
+        percent @ ..9.9 => format!("{:.1}%", (10.0 * percent).ceil() / 10.0),
+        percent => format!("{:.0}%", percent.ceil().min(100.0)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn weak_members_are_not_needed_and_strong_or_unmeasured_ones_are() {
+        let needed = |points, has_base| {
+            let members = Members {
+                blending: Blending::SHARED,
+                has_base,
+                hospitals: 40,
+                records: USUAL_RECORDS,
+                points,
+            };
+            members.share_needed(Layout {
+                shards: 1,
+                slices: 1,
+            })
+        };
+        assert_eq!(needed(0.9, true), 0.0);
+        assert!((0.3..0.6).contains(&needed(STRONG_POINTS, true)));
+        assert_eq!(needed(0.9, false), 0.9);
+    }
+}
