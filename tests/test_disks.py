@@ -3,14 +3,18 @@
 import os
 import re
 import shutil
+import signal
 import sqlite3
 import subprocess
+import time
 import zlib
-from contextlib import closing
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, contextmanager
 from pathlib import Path
 
 import pytest
-from federation import eventually, tamsin
+from federation import Federation, eventually, tamsin
 
 
 def fill(disk):
@@ -299,18 +303,28 @@ def test_a_trail_that_could_not_be_opened_is_opened_later(federation):
     assert "gap" not in tamsin("trail", net.folder / "site-1")
 
 
-def test_a_site_tells_its_status_while_its_disk_hangs_in_a_recovery(federation, tmp_path) -> None:
-    net = federation(1, "--lease", "1s").start()
-    net.settle()
-    draft = net.folder / "site-1/data/recovery-log/configuration.new"
-    hang = ["-P", draft, "-e", "trace=fsync", "-e", "inject=fsync:delay_enter=1000s"]
+@contextmanager
+def hanging(net: Federation, call: str, file: Path, calls: Path) -> Iterator[None]:
+    """Makes one system call of site-1 on one file hang, and lists each try in `calls`."""
+    hang = ["-P", file, "-e", f"trace={call}", "-e", f"inject={call}:delay_enter=1000s"]
     site = net.processes["site-1"].pid
-    tracer = subprocess.Popen(["strace", "-f", "-qq", "-o", tmp_path / "calls", "-p", str(site), *hang])
+    tracer = subprocess.Popen(["strace", "-f", "-qq", "-o", calls, "-p", str(site), *hang])
     try:
         threads = Path(f"/proc/{site}/task")
         eventually(
             lambda: all("TracerPid:\t0" not in (it / "status").read_text() for it in threads.iterdir())
         )
+        yield
+    finally:
+        tracer.kill()
+        tracer.wait()
+
+
+def test_a_site_tells_its_status_while_its_disk_hangs_in_a_recovery(federation, tmp_path) -> None:
+    net = federation(1, "--lease", "1s").start()
+    net.settle()
+    draft = net.folder / "site-1/data/recovery-log/configuration.new"
+    with hanging(net, "fsync", draft, tmp_path / "calls"):
         net.kill("hub-1")
         shutil.rmtree(net.folder / "hub-1/data")
         net.start("hub-1")
@@ -318,7 +332,30 @@ def test_a_site_tells_its_status_while_its_disk_hangs_in_a_recovery(federation, 
         assert net.call("site-1", "/v1/recovery", json={}).ok
         eventually(lambda: "fsync(" in (tmp_path / "calls").read_text())
         assert not status(net)["settled"]
-    finally:
-        tracer.kill()
-        tracer.wait()
     net.settle()
+
+
+def test_a_crash_and_a_lost_ledger_cost_no_records_of_a_request_that_nobody_saved(federation, tmp_path) -> None:
+    net = federation(1, "--lease", "1s").start()
+    net.load("site-1", [f"patient-{number}" for number in range(40)])
+    net.erase("site-1", ["patient-0"], wait="complete")
+    net.settle()
+    before = status(net)
+    notes = net.folder / "site-1/data/recovery-log/notes"
+    with ThreadPoolExecutor() as pool, hanging(net, "pwrite64", notes, tmp_path / "calls"):
+        request = pool.submit(net.call, "site-1", "/v1/erasures", json={"patient_ids": ["patient-4"]})
+        # The patient leaves the model although the recovery log hangs.
+        eventually(lambda: status(net)["model_version"] not in (None, before["model_version"]))
+        # A purge that did not wait would take far less than this.
+        time.sleep(1)
+        net.kill("hub-1")
+        os.kill(net.processes["site-1"].pid, signal.SIGKILL)
+    assert request.exception() or not request.result().ok
+    net.kill("site-1")
+    shutil.rmtree(net.folder / "hub-1/data")
+    net.start()
+    eventually(lambda: "tamsin recover" in str(status(net)))
+    tamsin("recover", net.folder)
+    net.settle()
+    after = status(net)
+    assert (after["records_missing"], after["records"]) == (False, before["records"])

@@ -166,7 +166,8 @@ pub enum Output {
     /// Trains by these plans.
     Follow(TrainingPlans),
     /// Erases patients. Each batch is answered by [`Site::contributed`], and each pseudonym by
-    /// [`Site::purged`] and then by [`Site::retrained`].
+    /// [`Site::purged`] and then by [`Site::retrained`]. No record may be destroyed for it before the
+    /// receipts of every earlier [`Output::Save`] are durable, or saving them has failed.
     Erase {
         batch: u64,
         pseudonyms: Vec<Pseudonym>,

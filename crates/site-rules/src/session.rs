@@ -306,10 +306,11 @@ impl Session {
         pseudonyms
             .iter()
             .for_each(|&pseudonym| core.holdings.owe(pseudonym));
+        // No keeper may have the requests yet. If the ledger loses them, only these receipts tell why
+        // the records are gone, so they go ahead of the batch.
+        core.save_receipts(requests);
         core.save_confirmed(pseudonyms.iter().copied());
         self.batch(core, log_index, pseudonyms);
-        // A second copy, in case the site that took the requests loses its own.
-        core.save_receipts(requests);
     }
 
     /// Purges whatever the disk has of these erased patients and stays, although no hub has asked for that.

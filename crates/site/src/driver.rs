@@ -109,6 +109,10 @@ impl Driver {
         if let Ok(runs) = crate::witness::add_run(&witness, site.engine.run()) {
             site.engine.note_runs_since_boot(runs);
         }
+        let log_twins = recovery_log.twins.clone();
+        let log_tasks = log_writer::start(recovery_log, site.inputs.clone())?;
+        let tasks = log_tasks.clone();
+        (site.engine).write_ahead_with(move || log_writer::flush(&tasks));
         let driver = Self {
             rules,
             disk: SiteDisk {
@@ -122,8 +126,8 @@ impl Driver {
             )?,
             serving: Arc::clone(&site.serving),
             trail_reader,
-            log_twins: recovery_log.twins.clone(),
-            log_tasks: log_writer::start(recovery_log, site.inputs.clone())?,
+            log_twins,
+            log_tasks,
             served_log: served_log::start(site.config.data_dir.join(served_log::SERVED))?,
             offered_log: served_log::start(site.config.data_dir.join(served_log::OFFERED))?,
             config: Arc::clone(&site.config),

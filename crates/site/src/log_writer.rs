@@ -26,6 +26,16 @@ pub(crate) enum LogTask {
     Recall(LinkId, Option<(Turn, u64)>),
     /// Saves the head durably, and then deletes the added logs.
     ForgetAdded(Box<SignedHead>),
+    /// Makes all earlier notes durable with their head, and then hangs up.
+    Flush(Sender<()>),
+}
+
+/// Returns once every note that was handed over earlier is durable, or that has failed. A broken log
+/// must keep no erased patient's records on the disk.
+pub(crate) fn flush(tasks: &Sender<LogTask>) {
+    let (done, flushed) = mpsc::channel();
+    _ = tasks.send(LogTask::Flush(done));
+    _ = flushed.recv();
 }
 
 pub(crate) fn start(
@@ -41,10 +51,12 @@ pub(crate) fn start(
 
 /// Saves all that is waiting with one write, and only then lets the clients hear.
 fn run(mut recovery_log: RecoveryLog, queue: &Receiver<LogTask>, inputs: &UnboundedSender<Input>) {
+    // The newest head, while a receipt that was saved with it or before it is not known to be durable.
+    let mut unflushed = None;
     while let Ok(first) = queue.recv() {
         let (mut newest, mut batch, mut waiters, mut recall) = (None, Vec::new(), Vec::new(), None);
         let (mut page, mut confirmations, mut loads) = (None, Vec::new(), Vec::new());
-        let mut forgets_added = false;
+        let (mut forgets_added, mut flushes) = (false, Vec::new());
         for task in [first].into_iter().chain(queue.try_iter()) {
             match task {
                 LogTask::Save { head, notes, then } => {
@@ -62,10 +74,19 @@ fn run(mut recovery_log: RecoveryLog, queue: &Receiver<LogTask>, inputs: &Unboun
                 }
                 LogTask::Recall(link, copies) => recall = Some((link, copies)),
                 LogTask::ForgetAdded(head) => (newest, forgets_added) = (Some(*head), true),
+                LogTask::Flush(done) => flushes.push(done),
             }
         }
-        let durable = !waiters.is_empty() || !loads.is_empty() || page.is_some() || forgets_added;
-        let saved = newest.map_or(Ok(()), |head| recovery_log.save(head, &batch, durable));
+        if unflushed.is_some() || batch.iter().any(|note| matches!(note, Note::Receipt(_))) {
+            unflushed = newest.or(unflushed);
+        }
+        let to_flush = unflushed.filter(|_| !flushes.is_empty());
+        let is_awaited = !waiters.is_empty() || !loads.is_empty() || to_flush.is_some();
+        let durable = is_awaited || page.is_some() || forgets_added;
+        let head = newest.or(to_flush);
+        let saved = head.map_or(Ok(()), |head| recovery_log.save(head, &batch, durable));
+        unflushed.take_if(|_| durable && saved.is_ok());
+        drop(flushes);
         let failure = failure_of(saved);
         if let Some(head) = newest.filter(|_| !waiters.is_empty() || page.is_some()) {
             recovery_log.confirmed.witness_head(head);

@@ -108,6 +108,7 @@ impl Store {
             writer_has_work: AtomicBool::new(true),
             has_leftovers: AtomicBool::new(false),
             uses_consent: AtomicBool::new(has_consent),
+            write_ahead: Default::default(),
         })
     }
 }

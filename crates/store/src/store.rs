@@ -1,6 +1,7 @@
 //! The store itself: reading, appending, purging and upkeep.
 
 use std::ops::RangeInclusive;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::{Mutex, RwLock};
@@ -28,9 +29,25 @@ pub struct Store {
     pub(crate) has_leftovers: AtomicBool,
     /// Whether an operator has given up unreadable records, and that is to end with the next purge.
     pub(crate) uses_consent: AtomicBool,
+    /// See [`Self::write_ahead_with`].
+    pub(crate) write_ahead: OnceLock<Box<dyn Fn() + Send + Sync>>,
 }
 
 impl Store {
+    /// Has the store call `save_requests` before it destroys the frame of a patient who has left the index.
+    /// That returns once the requests behind all erasures so far would survive a crash. Only the first
+    /// call of this counts.
+    pub fn write_ahead_with(&self, save_requests: impl Fn() + Send + Sync + 'static) {
+        _ = self.write_ahead.set(Box::new(save_requests));
+    }
+
+    /// Waits until a crash could no longer make the site forget why it erases anything.
+    pub fn await_saved_requests(&self) {
+        if let Some(save_requests) = self.write_ahead.get() {
+            save_requests();
+        }
+    }
+
     /// Encodes a chart as the patient's newest frame.
     pub fn frame(
         &self,
@@ -169,6 +186,9 @@ impl Store {
     /// Wipes `erased` and every other dead frame. On success, the files durably hold only what the
     /// index does, unreadable frames included.
     pub fn purge(&self, erased: Vec<Extent>) -> Result<(), Error> {
+        if !erased.is_empty() {
+            self.await_saved_requests();
+        }
         let mut writer = self.writer.lock();
         let dead = std::mem::take(&mut self.index.write().dead);
         erased
@@ -217,6 +237,8 @@ impl Store {
             self.write_again(&mut writer, &frames)?;
             // A frame that was unreadable a moment ago may be an entry again by now.
             if !self.index.read().uses(segment) {
+                // It may have the only frame of a patient who was erased during this round.
+                self.await_saved_requests();
                 writer.remove(segment);
             }
         }

@@ -103,6 +103,12 @@ impl Engine {
         self.resources.runs_since_boot.write().0 = runs;
     }
 
+    /// See [`Store::write_ahead_with`](tamsin_store::Store::write_ahead_with). No contribution waits for
+    /// `save_requests`, unless a stay is erased.
+    pub fn write_ahead_with(&self, save_requests: impl Fn() + Send + Sync + 'static) {
+        self.resources.store.write_ahead_with(save_requests);
+    }
+
     /// Contributes for `serving`, trains `candidate` beside it, and collects all other lineages.
     ///
     /// A new layout of the same model spec is trained beside the old one, which contributes until
@@ -137,6 +143,8 @@ impl Engine {
         confirmed: &BTreeMap<Pseudonym, Holding>,
         confirm: impl FnOnce(Vec<(Pseudonym, Holding)>),
     ) {
+        // After a crash the new frames would count, so writing them destroys the stays.
+        self.resources.store.await_saved_requests();
         let (removal, holdings) = Removal::carry_out(
             &self.resources,
             &self.loader,
