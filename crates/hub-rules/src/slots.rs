@@ -460,6 +460,22 @@ impl Slots {
         ends_at.min(self.late_since.map_or(ends_at, hurried))
     }
 
+    /// Whether the model has just been switched, and the old one may serve on until every site has offered
+    /// the new one. A version without a slow site's shards would gain nothing, unless an erasure or a removal
+    /// needs it. The wait is limited all the same, or one hospital could undo the others' decision.
+    fn can_put_off_switch(&self, state: &State, now: Millis) -> bool {
+        let spec = || state.plans().serving.spec.name();
+        let needs_version = |(site, member): (SiteId, &Member)| {
+            member.slot.clean_through < state.erasures().last_erasure(site)
+                || (member.removed && member.slot.contribution.is_some())
+        };
+        now < self.called_at + PATIENCE_MS
+            && (self.current.as_ref()).is_some_and(|relay| relay.spec != spec())
+            && !state.members().any(needs_version)
+            && self.held_back.is_empty()
+            && self.sites.values().all(|it| it.attestations.is_empty())
+    }
+
     /// Whether every holder of one entry's erasures has made an offer that is clean of them, and that
     /// is not published yet.
     pub(super) fn has_all_offers_for_an_entry(&self, state: &State) -> bool {
@@ -547,6 +563,7 @@ impl Slots {
         match (offer, slot.contribution) {
             (Some(offer), _) => Verdict::Include(offer),
             (None, None) => Verdict::StayEmpty,
+            (None, Some(_)) if self.can_put_off_switch(state, now) => Verdict::Wait,
             (None, Some(_)) if silent || now >= self.call_ends_at(state) => Verdict::Withdraw,
             (None, Some(_)) => Verdict::Wait,
         }

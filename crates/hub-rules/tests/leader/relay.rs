@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tamsin_protocol::sealing::{Body, Keyring, SealedContribution};
-use tamsin_protocol::{Budget, Digest, Hello, Parcel, SiteId, ToHub, ToSite};
+use tamsin_protocol::{Budget, Digest, Hello, LogIndex, Parcel, SiteId, ToHub, ToSite};
 
 use crate::members::{offer_parts, set_parts};
 use crate::script::*;
@@ -194,4 +194,68 @@ fn a_site_that_names_a_key_is_sent_a_new_cover_without_that_key() {
             is_key_sent
         );
     }
+}
+
+/// Switches the model, after which only the holder makes an offer for the new one.
+fn switched_with_a_slow_site() -> Script {
+    let mut script = Script::new();
+    script.pass(3_000, &[HOLDER, BYSTANDER]);
+    script.decide(HOLDER, training(1));
+    script.decide(HOLDER, switching(1));
+    offer_new_model(&mut script, HOLDER, 0);
+    script
+}
+
+fn offer_new_model(script: &mut Script, site: u16, applied: LogIndex) {
+    for mut message in offer(&[HOLDER, BYSTANDER], applied, "new", 1) {
+        if let ToHub::Offer { contribution, .. } = &mut message {
+            Arc::make_mut(contribution).manifest.spec = plan(1).spec.name();
+        }
+        script.say(site, message);
+    }
+}
+
+fn has_published_new_model(script: &Script) -> bool {
+    let new = plan(1).spec.name();
+    let mut said = script.said.iter();
+    said.any(|(_, it)| matches!(it, ToSite::Version { version, .. } if version.spec == new))
+}
+
+#[test]
+fn the_old_model_stays_until_a_slow_site_has_offered_the_new_one() {
+    let mut script = switched_with_a_slow_site();
+    script.pass(1_500, &[HOLDER]);
+    assert!(!has_published_new_model(&script), "it was only silent");
+    script.pass(7_000, &[HOLDER, BYSTANDER]);
+    assert!(!has_published_new_model(&script), "it was only late");
+    offer_new_model(&mut script, BYSTANDER, 0);
+    script.pass(500, &[HOLDER, BYSTANDER]);
+    assert!(has_published_new_model(&script));
+    assert!(is_included(&script, HOLDER) && is_included(&script, BYSTANDER));
+}
+
+#[test]
+fn a_site_that_makes_no_offer_or_is_away_cannot_keep_a_switch_from_taking_effect() {
+    for (awake, wait_ms) in [(&[HOLDER, BYSTANDER][..], 10_500), (&[HOLDER], 5_500)] {
+        let mut script = switched_with_a_slow_site();
+        script.pass(wait_ms, awake);
+        assert!(has_published_new_model(&script) && !is_included(&script, BYSTANDER));
+    }
+}
+
+#[test]
+fn neither_an_erasure_nor_a_removal_waits_longer_for_a_site_that_is_slow_to_switch() {
+    let mut script = switched_with_a_slow_site();
+    script.pass(3_000, &[HOLDER, BYSTANDER]);
+    let erased_at = script.erase();
+    offer_new_model(&mut script, HOLDER, erased_at);
+    script.pass(500, &[HOLDER, BYSTANDER]);
+    let slot = script.hub.state().member(SiteId(HOLDER)).unwrap().slot;
+    assert_eq!(slot.clean_through, erased_at);
+
+    let mut script = switched_with_a_slow_site();
+    script.pass(3_000, &[HOLDER, BYSTANDER]);
+    script.decide(BYSTANDER, removal(HOLDER));
+    script.pass(500, &[BYSTANDER]);
+    assert!(!is_included(&script, HOLDER));
 }
