@@ -29,6 +29,6 @@ Most decisions were argued, and only the chosen design was built. Their pages sa
 - **The suites then ran one by one on 3476ac74 and just before it.** Nine tests failed, each for a cause that we found: four circles of imports, an outdated reference, six tests whose mirror now exposes the lost ledger, and a script that counted a trainer's rows.
 - **All checks then ran in a clean clone of 037ed266, and failed in two ways.**
   - Two upgrades halted with nothing lost. A request had come while the site was checking its trail, and the check took that request's line for one that the ledger had lost. Lines of the running process no longer count. `test_a_request_that_comes_while_the_trail_is_checked_halts_nothing` forces that order, and failed before.
-  - `a_candidate_forgets_too_and_serves_only_once_told_to` got one answer from six of nine shards, at a load near 950. All three sites had that version, so the leader had probably published it without the slowest site's offer, as it does after a few seconds. **That is not proved, and not fixed.** We ran the test 16 more times to trace it, and it did not recur.
+  - `a_candidate_forgets_too_and_serves_only_once_told_to` got one answer from six of nine shards, at a load near 950. All three sites had that version, so the leader had probably published it without the slowest site's offer, as it does after a few seconds. **That is not proved, and not fixed.** We ran the test 16 more times to trace it, and it did not recur. It has since been [forced and fixed](a-switch-waits-for-a-slow-site.md).
 - **The reproductions of earlier releases' bugs** passed folder by folder on each redesign's own code, but for a few whose set-up it made impossible. They have not all run on the merged code.
 - No planted bug was run, and no GPU could be had.

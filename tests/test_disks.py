@@ -335,7 +335,9 @@ def test_a_site_tells_its_status_while_its_disk_hangs_in_a_recovery(federation, 
     net.settle()
 
 
-def test_a_crash_and_a_lost_ledger_cost_no_records_of_a_request_that_nobody_saved(federation, tmp_path) -> None:
+def test_a_crash_and_a_lost_ledger_cost_no_records_of_a_request_that_nobody_saved(
+    federation, tmp_path
+) -> None:
     net = federation(1, "--lease", "1s").start()
     net.load("site-1", [f"patient-{number}" for number in range(40)])
     net.erase("site-1", ["patient-0"], wait="complete")
