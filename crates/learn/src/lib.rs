@@ -2,7 +2,7 @@
 //!
 //! A [`Learner`] trains a shard slice by slice, as in SISA. A site's [`Tally`] combines its shards'
 //! checkpoints into a contribution, and at each site a [`Combiner`] makes a [`Model`] of all
-//! hospitals' contributions. `mlp` unlearns by replaying. [`ridge`] is also [`Reversible`], so it
+//! hospitals' contributions. `mlp` and `trees` unlearn by replaying. [`ridge`] is also [`Reversible`], so it
 //! can subtract, and is the base over which [`blend`] serves the members of any other learner.
 
 pub mod blend;
@@ -20,6 +20,7 @@ mod registry;
 pub mod ridge;
 mod run;
 mod stop;
+mod trees;
 mod vectors;
 pub mod worth;
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tamsin_protocol::{Layout, ModelSpec};
 
 use crate::features::DEFAULT_FEATURES;
-use crate::{Error, Learner, blend, mlp, ridge};
+use crate::{Error, Learner, blend, mlp, ridge, trees};
 
 /// The learner that a federation gets unless it asks for another.
 pub const DEFAULT_LEARNER: &str = ModelSpec::BASE_LEARNER;
@@ -39,6 +39,16 @@ const ENTRIES: &[Entry] = &[
             slices: 1,
         },
         build: |spec| Ok(Arc::new(mlp::Mlp::new(spec)?)),
+    },
+    Entry {
+        name: "trees",
+        settings: trees::DEFAULT_SETTINGS,
+        // See journal/trees-from-counted-bits.md.
+        layout: Layout {
+            shards: 1,
+            slices: 1,
+        },
+        build: |spec| Ok(Arc::new(trees::Trees::new(spec)?)),
     },
 ];
 

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use tamsin_learn::blend::Blending;
+use tamsin_learn::ensemble::AtHome;
 use tamsin_learn::features::Features;
 use tamsin_learn::{Combiner, Error, Examiner, Flaw, Learner, Run, Seed, Tally, ensemble};
 use tamsin_protocol::{Budget, Digest, ModelSpec, Part};
 
 use crate::checkpoint::Checkpoint;
 use crate::custody::Custody;
-use crate::home::AtHome;
 use crate::identity::Identity;
 use crate::pool::{Pool, Workers};
 use crate::run::WorkerRun;

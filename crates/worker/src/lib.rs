@@ -13,7 +13,6 @@ mod cluster;
 mod custody;
 mod directions;
 mod export;
-mod home;
 mod identity;
 mod inputs_file;
 mod installation;

@@ -2,6 +2,7 @@
 //! vote.
 
 mod combiner;
+mod home;
 #[cfg(test)]
 pub(crate) mod tests;
 
@@ -12,6 +13,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use tamsin_protocol::{Budget, Digest, Part, Parts};
 
 pub use self::combiner::{MemberStatus, Runtime, combiner};
+pub use self::home::AtHome;
 use crate::consensus::{self, Opinion};
 use crate::{Error, Seed, Tally, Vote};
 

@@ -194,11 +194,26 @@ impl Features {
     /// The same for the rows that a learner trains on: those with a measurement. So it learns the
     /// same from a source that leaves the other hours out.
     pub fn each_example(&self, stay: &[Row], mut visit: impl FnMut(&Row, &[f32])) {
-        self.each(stay, |row, inputs| {
-            if row.is_measured() {
-                visit(row, inputs);
+        self.each_chosen_example(stay, Some, &mut visit);
+    }
+
+    /// The same for only those of them of which `choose` makes something. The others cost less.
+    pub fn each_chosen_example<'a, T>(
+        &self,
+        stay: &'a [Row],
+        mut choose: impl FnMut(&'a Row) -> Option<T>,
+        mut visit: impl FnMut(T, &[f32]),
+    ) {
+        let (mut history, mut inputs) = (History::new(self), vec![0.0; self.width()]);
+        for row in stay {
+            match row.is_measured().then(|| choose(row)).flatten() {
+                Some(chosen) => {
+                    history.push_and_write(row, &mut inputs);
+                    visit(chosen, &inputs);
+                }
+                None => history.push(row),
             }
-        });
+        }
     }
 }
 

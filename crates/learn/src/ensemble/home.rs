@@ -1,7 +1,8 @@
 //! Keeps a learner's members at their hospital, and other hospitals' members out.
 
-use tamsin_learn::{Combined, Combiner, Error, Members, Seed, Tally};
 use tamsin_protocol::Parts;
+
+use crate::{Combined, Combiner, Error, Members, Seed, Tally};
 
 /// Wraps a tally or a combiner.
 pub struct AtHome<T: ?Sized>(pub Box<T>);
@@ -23,8 +24,8 @@ impl Tally for AtHome<dyn Tally> {
 }
 
 impl Combiner for AtHome<dyn Combiner> {
-    /// What another hospital sends is refused unread: the runtime for these members is not safe
-    /// from a hostile model.
+    /// What another hospital sends is refused unread: the runtime for these members need not be
+    /// safe from a hostile model.
     fn combine(&mut self, members: &Members) -> Combined {
         let own = Members {
             own: members.own,
@@ -46,10 +47,10 @@ impl Combiner for AtHome<dyn Combiner> {
 
 #[cfg(test)]
 mod tests {
-    use tamsin_learn::ensemble;
     use tamsin_protocol::{Budget, Part};
 
     use super::*;
+    use crate::ensemble;
 
     struct Incurious;
 

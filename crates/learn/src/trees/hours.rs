@@ -1,0 +1,115 @@
+//! The hours that a shard's trees learn from, and the cuts that are on offer among them.
+
+use pulp::Arch;
+use tamsin_records::Row;
+
+use super::counting::{Block, CUTS, LANES};
+use super::forest::code;
+use super::{Settings, mix};
+use crate::features::Features;
+use crate::vectors::vectorised;
+
+/// Trees take turns among this many sets of cuts, so that together they cut an input in 64 places.
+pub const CUT_SETS: usize = 8;
+
+/// A stay's key is a hash of its first few measured hours.
+const HOURS_HASHED: usize = 4;
+
+/// No code counts as more than one in this many hours when cuts are placed. Many inputs are mostly
+/// "never measured", and all their cuts would otherwise fall there.
+const COMMONEST_ONE_IN: u64 = 16;
+
+/// For one block of inputs, each input's cuts in rising order.
+pub type Cuts = [Block; CUTS];
+
+/// The hours that have one label.
+#[derive(Default)]
+pub struct Class {
+    /// One hour's codes after another, each in whole blocks.
+    pub codes: Vec<Block>,
+    /// Every chance that an hour takes comes from its key, and never from its place in this list.
+    pub keys: Vec<u32>,
+}
+
+/// What a run has read.
+pub struct Hours {
+    /// Those without sepsis, which are thinned, and then the septic ones.
+    pub classes: [Class; 2],
+    /// How many labelled hours there were before the thinning.
+    pub records: u64,
+    /// How many blocks an hour has.
+    pub blocks: usize,
+}
+
+impl Hours {
+    pub fn new(features: &Features) -> Self {
+        Self {
+            classes: Default::default(),
+            records: 0,
+            blocks: features.width().div_ceil(LANES),
+        }
+    }
+
+    pub fn add(&mut self, stay: &[Row], features: &Features, settings: &Settings, arch: Arch) {
+        let first = stay.iter().filter(|row| row.is_measured());
+        let values = first.take(HOURS_HASHED).flat_map(Row::measurements);
+        let stay_key = (values.filter(|value| !value.is_nan()))
+            .fold(0, |key, value| mix(key, value.to_bits().into()));
+        let choose = |row: &Row| {
+            let is_septic = row.label?;
+            self.records += 1;
+            let key = mix(stay_key, row.hour.into());
+            let is_kept = is_septic || ((key >> 32) as u32).is_multiple_of(settings.one_in);
+            is_kept.then_some((is_septic, key as u32))
+        };
+        features.each_chosen_example(stay, choose, |(is_septic, key), inputs| {
+            let Class { codes, keys } = &mut self.classes[usize::from(is_septic)];
+            keys.push(key);
+            let first = codes.len();
+            codes.resize(first + self.blocks, [0; LANES]);
+            let codes = codes[first..].as_flattened_mut();
+            vectorised(
+                arch,
+                #[inline(always)]
+                || std::iter::zip(codes, inputs).for_each(|(to, &input)| *to = code(input)),
+            );
+        });
+    }
+
+    /// For each set of cuts, those of each block. They are quantiles of these very hours, so a run
+    /// that lacks a patient places them afresh.
+    pub fn cuts(&self, settings: &Settings) -> [Vec<Cuts>; CUT_SETS] {
+        let mut counts = vec![[0_u32; 256]; self.blocks * LANES];
+        let others_one_in = settings.septic_weight / settings.one_in;
+        for (class, one_in) in std::iter::zip(&self.classes, [others_one_in, 1]) {
+            let hours = std::iter::zip(&class.keys, class.codes.chunks_exact(self.blocks));
+            for (_, codes) in hours.filter(|(key, _)| key.is_multiple_of(one_in)) {
+                for (counts, &code) in std::iter::zip(&mut counts, codes.as_flattened()) {
+                    counts[usize::from(code)] += 1;
+                }
+            }
+        }
+        let mut sets = std::array::from_fn(|_| vec![[[u8::MAX; LANES]; CUTS]; self.blocks]);
+        for (input, counts) in counts.iter().enumerate() {
+            for (place, cut) in quantiles(counts).enumerate() {
+                let set: &mut Vec<Cuts> = &mut sets[place % CUT_SETS];
+                set[input / LANES][place / CUT_SETS][input % LANES] = cut;
+            }
+        }
+        sets
+    }
+}
+
+fn quantiles(counts: &[u32; 256]) -> impl Iterator<Item = u8> {
+    const PLACES: u64 = (CUT_SETS * CUTS) as u64;
+    let hours: u64 = counts.iter().copied().map(u64::from).sum();
+    let mut total = 0;
+    let up_to = counts.map(|count| {
+        total += u64::from(count).min(hours.div_ceil(COMMONEST_ONE_IN));
+        total
+    });
+    (0..PLACES).map(move |place| {
+        let wanted = total * (2 * place + 1) / (2 * PLACES);
+        up_to.partition_point(|&up_to| up_to <= wanted).min(255) as u8
+    })
+}

@@ -1,0 +1,261 @@
+//! That `trees` learn, keep directions, and give the same bits whatever the order and the processor.
+
+use proptest::prelude::*;
+
+use super::counting::{Answers, Block, CUTS, Counts, LANES, QUESTIONS, lane_and_cut};
+use super::*;
+use crate::features::DEFAULT_FEATURES;
+use crate::fixtures::{FEATURES, absurd_stay, stay};
+use crate::{Members, Model, default_spec, metrics};
+
+fn trees(features: &str, changes: &str) -> Result<Trees, Error> {
+    let mut settings: toml::Table = DEFAULT_SETTINGS.parse().unwrap();
+    settings.extend(changes.replace(',', "\n").parse::<toml::Table>().unwrap());
+    Trees::new(&ModelSpec {
+        features: features.into(),
+        settings: settings.to_string(),
+        ..default_spec("trees", 0).unwrap()
+    })
+}
+
+fn trained(trees: &Trees, slices: &[&[Vec<Row>]]) -> Vec<u8> {
+    let mut run = trees.run(slices.len() as u32);
+    let slice = |checkpoint, stays: &&[Vec<Row>]| {
+        run.read(stays.to_vec());
+        run.train(checkpoint, [2; 32], &Stop::default()).unwrap()
+    };
+    slices.iter().fold(trees.start([1; 32]).unwrap(), slice)
+}
+
+fn model(trees: &Trees, stays: &[Vec<Row>]) -> Option<Arc<dyn Model>> {
+    let mut tally = trees.tally();
+    tally.insert(0, &trained(trees, &[stays])).unwrap();
+    let parts = tally.parts([0; 32]);
+    assert!(parts.shared.is_empty(), "trees left their hospital");
+    trees.combiner().combine(&Members::alone(&parts)).model
+}
+
+fn stays(seeds: std::ops::Range<u8>) -> Vec<Vec<Row>> {
+    seeds.map(stay).collect()
+}
+
+/// Stays with every signal, whose septic hours the label of [`stay`] picks.
+fn wide_stays(trees: &Trees) -> Vec<Vec<Row>> {
+    let with_fever = |number| {
+        let mut wide = trees.features.made_up_stay(number);
+        for (row, narrow) in std::iter::zip(&mut wide, stay(number)) {
+            (row.values[2], row.label) = (narrow.values[2], narrow.label);
+        }
+        wide
+    };
+    (0..=u8::MAX).map(with_fever).collect()
+}
+
+#[test]
+fn they_learn_what_no_line_separates_at_the_rate_at_which_it_happens() {
+    for features in [FEATURES, DEFAULT_FEATURES] {
+        let model = model(&trees(features, "").unwrap(), &stays(0..100)).unwrap();
+        let unseen = stays(100..120);
+        let labels = unseen.iter().flatten().map(|row| row.label == Some(true));
+        let risks = Vec::from_iter(unseen.iter().flat_map(|stay| model.risks(stay)));
+        let areas = metrics::areas(risks.iter().copied().zip(labels.clone())).unwrap();
+        assert!(areas.auroc > 0.99, "{}", areas.auroc);
+        let expected = risks.iter().sum::<f64>() / labels.filter(|&it| it).count() as f64;
+        assert!((0.8..1.2).contains(&expected), "{expected}");
+    }
+}
+
+#[test]
+fn where_inputs_tell_nothing_the_risk_is_the_rate_of_sepsis() {
+    let mut stays = stays(0..250);
+    for (number, row) in (0..).zip(stays.iter_mut().flatten()) {
+        row.label = Some(mix(1, number).is_multiple_of(25));
+    }
+    let model = model(&trees(FEATURES, "depth=1,trees=100").unwrap(), &stays).unwrap();
+    let mean = model.risks(&stay(255)).iter().sum::<f64>() / 50.0;
+    assert!((0.032..0.048).contains(&mean), "{mean}");
+}
+
+#[test]
+fn the_bits_depend_on_no_order_and_on_no_slices() {
+    let trees = trees(DEFAULT_FEATURES, "trees=40,draws=256").unwrap();
+    let mut stays = wide_stays(&trees);
+    let whole = trained(&trees, &[&stays]);
+    stays.reverse();
+    stays.rotate_left(77);
+    let (first, rest) = stays.split_at(100);
+    assert_eq!(trained(&trees, &[first, &[], rest]), whole);
+    assert_ne!(trained(&trees, &[&stays[1..]]), whole);
+}
+
+#[test]
+fn hours_without_a_measurement_change_no_bit() {
+    let trees = trees(FEATURES, "trees=20").unwrap();
+    let mut sparse = stays(0..20);
+    sparse.iter_mut().flatten().for_each(|row| row.hour = 2 * row.hour + 1);
+    let empty_before = |row: &Row| Row {
+        label: Some(true),
+        ..Row::empty(row.hour - 1)
+    };
+    let filled = |stay: &Vec<Row>| stay.iter().flat_map(|it| [empty_before(it), *it]).collect();
+    let full = Vec::from_iter(sparse.iter().map(filled));
+    assert_eq!(trained(&trees, &[&full]), trained(&trees, &[&sparse]));
+}
+
+#[test]
+fn every_processor_gives_the_same_bits() {
+    let widest = trees(DEFAULT_FEATURES, "trees=30,depth=6").unwrap();
+    let stays = wide_stays(&widest);
+    let mut others = vec![Arch::Scalar];
+    #[cfg(target_arch = "x86_64")]
+    others.extend(pulp::x86::V3::try_new().map(Arch::V3));
+    for arch in others {
+        let narrower = Trees {
+            arch,
+            ..widest.clone()
+        };
+        assert_eq!(trained(&narrower, &[&stays]), trained(&widest, &[&stays]));
+    }
+}
+
+/// A twin runs the same code, so only fixed figures show that the trees have come to compute something
+/// else. If that is meant, raise [`CODE_VERSION`].
+#[test]
+fn the_checkpoint_and_the_risks_are_those_of_the_first_version() {
+    let trees = trees(FEATURES, FIRST_SETTINGS).unwrap();
+    let stays = stays(0..60);
+    let digest = Digest::of("checkpoint", &[&trained(&trees, &[&stays])]);
+    let risks = model(&trees, &stays).unwrap().risks(&stay(200));
+    let risks = Vec::from_iter(risks[..4].iter().map(|&risk| risk as f32));
+    assert_eq!((digest.to_string().as_str(), &risks[..]), ("", &[0.0_f32][..]));
+}
+
+const FIRST_SETTINGS: &str = "trees=50,depth=5,learning_rate=0.05,septic_weight=20,one_in=4,draws=512,\
+                              smoothing=20,input_share=0.5";
+
+#[test]
+fn a_risk_is_the_same_alone_and_in_a_batch() {
+    let trees = trees(DEFAULT_FEATURES, "trees=30").unwrap();
+    let model = model(&trees, &wide_stays(&trees)).unwrap();
+    for stay in [stay(9), absurd_stay()] {
+        let alone = (1..=stay.len()).map(|hours| model.risk(&stay[..hours]));
+        assert_eq!(model.risks(&stay), Vec::from_iter(alone));
+    }
+}
+
+/// The labels rise at both ends of the temperature, and at both ends of the heart rate.
+#[test]
+fn declared_directions_are_kept_where_the_labels_go_against_them() {
+    let features = |heart: &str, fever: &str| {
+        format!(
+            r#"format = 1
+            signal = [
+                {{ name = "HR", normal = [60, 100], risk = "{heart}", summaries = ["last", "high", "step"] }},
+                {{ name = "Temp", normal = [36, 38], risk = "{fever}", summaries = ["last", "short", "rise"] }},
+            ]"#
+        )
+    };
+    let mut stays = stays(0..60);
+    for row in stays.iter_mut().flatten() {
+        row.label = row.label.map(|it| it ^ ((row.values[0] - 85.0).abs() > 28.0));
+    }
+    // Whether the risk ever falls and ever rises, as one hour's heart rate or temperature rises.
+    let moves = |features: &str| {
+        let model = model(&trees(features, "trees=100,depth=6").unwrap(), &stays).unwrap();
+        [(0, 45.0, 2.0), (2, 33.0, 0.2)].map(|(column, lowest, step)| {
+            let (mut falls, mut rises) = (false, false);
+            for (seed, hour) in (100..130).zip([5, 4, 0].into_iter().cycle()) {
+                let mut stay = stay(seed)[..6].to_vec();
+                let risks = Vec::from_iter((0..40_u8).map(|steps| {
+                    stay[hour].values[column] = lowest + step * f32::from(steps);
+                    model.risk(&stay)
+                }));
+                falls |= risks.windows(2).any(|pair| pair[1] < pair[0]);
+                rises |= risks.windows(2).any(|pair| pair[1] > pair[0]);
+            }
+            (falls, rises)
+        })
+    };
+    assert_eq!(moves(&features("free", "free")), [(true, true); 2]);
+    assert_eq!(
+        moves(&features("never_rises", "never_falls")),
+        [(true, false), (false, true)]
+    );
+}
+
+#[test]
+fn odd_shards_give_probabilities() {
+    let trees = trees(DEFAULT_FEATURES, "trees=20,draws=64").unwrap();
+    let all = |label| Vec::from_iter(stay(1).iter().map(|row| Row { label, ..*row }));
+    assert!(model(&trees, &[]).is_none() && model(&trees, &[all(None)]).is_none());
+    for stays in [
+        vec![all(Some(false))],
+        vec![all(Some(true))],
+        vec![absurd_stay()],
+        // Equal hours are drawn together, and these are more than a count can hold.
+        vec![stay(3)[..8].to_vec(); 70_000],
+    ] {
+        let risks = model(&trees, &stays).unwrap().risks(&absurd_stay());
+        assert!(risks.iter().all(|risk| *risk > 0.0 && *risk < 1.0));
+    }
+}
+
+#[test]
+fn a_run_that_is_stopped_gives_up() {
+    let trees = trees(FEATURES, "").unwrap();
+    let (mut run, stop) = (trees.run(1), Stop::default());
+    run.read(stays(0..5));
+    stop.request();
+    let result = run.train(trees.start([1; 32]).unwrap(), [2; 32], &stop);
+    assert!(matches!(result, Err(Error::Stopped)));
+}
+
+#[test]
+fn a_setting_out_of_range_is_refused_by_name() {
+    for change in [
+        "trees=0",
+        "trees=10001",
+        "depth=7",
+        "learning_rate=nan",
+        "septic_weight=0",
+        "one_in=21",
+        "draws=16385",
+        "smoothing=0",
+        "input_share=0",
+        "leaves=31",
+    ] {
+        let refusal = trees(FEATURES, change).err().unwrap().to_string();
+        assert!(refusal.contains(change.split('=').next().unwrap()), "{refusal}");
+    }
+}
+
+#[test]
+fn a_damaged_checkpoint_is_refused() {
+    let trees = trees(FEATURES, "trees=2").unwrap();
+    let sound = trained(&trees, &[&stays(0..5)]);
+    let mut unknown_input = sound.clone();
+    unknown_input[11] = 4;
+    for damaged in [&sound[..sound.len() - 1], &sound[..9], &[], &unknown_input] {
+        assert!(matches!(trees.tally().insert(0, damaged), Err(Error::Malformed(_))));
+    }
+}
+
+proptest! {
+    #[test]
+    fn counted_bits_are_the_counts_of_plain_comparisons(seed: u64, hours in 0..200_u16) {
+        let block = |number: u64| -> Block {
+            std::array::from_fn(|lane| mix(mix(seed, number), lane as u64) as u8)
+        };
+        let cuts: [Block; CUTS] = std::array::from_fn(|cut| block(1000 + cut as u64));
+        let answers = Vec::from_iter((0..200).map(|hour| Answers::of(&block(hour), &cuts)));
+        let chosen = Vec::from_iter((0..hours).filter(|hour| hour % 3 > 0));
+        let codes = Vec::from_iter(chosen.iter().map(|&hour| block(hour.into())));
+        let counts = Counts::of(&answers, &chosen);
+        for question in 0..QUESTIONS {
+            let (lane, cut) = lane_and_cut(question);
+            prop_assert!(lane < LANES);
+            let above = codes.iter().filter(|codes| codes[lane] > cuts[cut][lane]);
+            prop_assert_eq!(usize::from(counts.0[question]), above.count());
+        }
+    }
+}
