@@ -169,23 +169,10 @@ pub fn boost(
             cuts: &cuts[trees.len() % CUT_SETS],
             directions: &on_offer(directions, settings.input_share, dice),
         };
-        let mut rest = [Vec::new(), Vec::new()];
-        for ((sample, class), rest) in std::iter::zip(&mut samples, &classes).zip(&mut rest) {
-            let (a, b): (Vec<u32>, Vec<u32>) = class.drawn.iter().partition(|&&h| f32::from(mix(dice, class.class.stays[h as usize].into()) as u16) >= settings.bag * 65536.0);
-            *rest = b;
-            sample.fill(class.class, &a, offer.cuts);
+        for (sample, class) in std::iter::zip(&mut samples, &classes) {
+            sample.fill(class.class, &class.drawn, offer.cuts);
         }
-        let (questions, levels) = grow(&mut samples, &offer, settings);
-        let mut counts = vec![[0.0; 2]; 1 << levels.len()];
-        for label in 0..2 {
-            for (leaf, it) in samples[label].leaves.iter().enumerate() { counts[leaf][label] += (it.len() as f32 * if settings.honest > 1.0 {2.0 - settings.honest} else {1.0}) as f64; }
-            for &h in &rest[label] {
-                let codes = classes[label].class.codes[h as usize * hours.blocks..][..hours.blocks].as_flattened();
-                let leaf = questions.iter().rev().fold(0, |l, q| 2 * l + usize::from(codes[q.input as usize] > q.cut));
-                counts[leaf][label] += f64::from(settings.honest.min(1.0));
-            }
-        }
-        let tree = Tree { questions, leaves: super::growing::leaves(counts, &levels, settings) };
+        let tree = grow(&mut samples, &offer, settings);
         for class in &mut classes {
             class.add(&tree, settings.depth);
         }

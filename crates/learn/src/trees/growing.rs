@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use super::Settings;
 use super::counting::{Answers, Counts, LANES, QUESTIONS, lane_and_cut};
-use super::forest::{DEPTH_MAX, LEAVES_MAX, Question, score_of};
+use super::forest::{DEPTH_MAX, LEAVES_MAX, Question, Tree, score_of};
 use super::hours::{Class, Cuts};
 use crate::features::Direction;
 
@@ -19,7 +19,7 @@ pub struct Sample {
     /// The hours' numbers, leaf by leaf.
     order: Vec<u16>,
     /// Each leaf's part of `order`.
-    pub leaves: Vec<Range<usize>>,
+    leaves: Vec<Range<usize>>,
     /// For each leaf, the counts of each block.
     counts: Vec<Counts>,
 }
@@ -95,7 +95,7 @@ pub struct Offer<'a> {
 
 /// `samples` are the hours without sepsis and the septic ones, each in one leaf.
 #[inline(always)]
-pub fn grow(samples: &mut [Sample; 2], offer: &Offer, settings: &Settings) -> ([Question; DEPTH_MAX], Vec<Direction>) {
+pub fn grow(samples: &mut [Sample; 2], offer: &Offer, settings: &Settings) -> Tree {
     let mut questions = [Question::IDLE; DEPTH_MAX];
     let mut directions = Vec::new();
     for asked in &mut questions[..settings.depth] {
@@ -115,7 +115,8 @@ pub fn grow(samples: &mut [Sample; 2], offer: &Offer, settings: &Settings) -> ([
             sample.split(block, question);
         }
     }
-    (questions, directions)
+    let leaves = leaves(samples, &directions, settings);
+    Tree { questions, leaves }
 }
 
 /// The block and the question that tell the labels apart best, summed over all leaves. Each sum
@@ -148,9 +149,10 @@ fn best_question(samples: &[Sample; 2], offer: &Offer, smoothing: f32) -> Option
 }
 
 /// Each leaf moves the odds towards the ratio of its drawn hours, as far as the directions allow.
-pub fn leaves(counts: Vec<[f64; 2]>, levels: &[Direction], settings: &Settings) -> [i16; LEAVES_MAX] {
+fn leaves(samples: &[Sample; 2], levels: &[Direction], settings: &Settings) -> [i16; LEAVES_MAX] {
     let count = 1 << levels.len();
-    let hours = counts.into_iter().map(|it| it.map(|it| it + f64::from(settings.smoothing)));
+    let smoothed = |it: &Sample, leaf: usize| it.leaves[leaf].len() as f32 + settings.smoothing;
+    let hours = (0..count).map(|leaf| samples.each_ref().map(|it| f64::from(smoothed(it, leaf))));
     let mut hours = Vec::from_iter(hours);
     // Pairs of leaves whose second must not have the lower score.
     let ordered = levels.iter().enumerate().flat_map(|(level, &direction)| {

@@ -29,7 +29,6 @@ pub struct Class {
     pub codes: Vec<Block>,
     /// Every chance that an hour takes comes from its key, and never from its place in this list.
     pub keys: Vec<u32>,
-    pub stays: Vec<u32>,
 }
 
 /// What a run has read.
@@ -64,9 +63,8 @@ impl Hours {
             is_kept.then_some((is_septic, key as u32))
         };
         features.each_chosen_example(stay, choose, |(is_septic, key), inputs| {
-            let Class { codes, keys, stays } = &mut self.classes[usize::from(is_septic)];
+            let Class { codes, keys } = &mut self.classes[usize::from(is_septic)];
             keys.push(key);
-            stays.push(stay_key as u32);
             let first = codes.len();
             codes.resize(first + self.blocks, [0; LANES]);
             let codes = codes[first..].as_flattened_mut();

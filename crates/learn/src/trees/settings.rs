@@ -23,12 +23,6 @@ pub struct Settings {
     pub draws: usize,
     pub smoothing: f32,
     pub input_share: f32,
-    #[serde(default)]
-    pub bag: f32,
-    #[serde(default)]
-    pub honest: f32,
-    #[serde(default)]
-    pub look: usize,
     pub hold_out: bool,
 }
 
