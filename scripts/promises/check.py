@@ -1,6 +1,6 @@
 """Records a run under faults, and judges it against docs/promises.md. Exits with 1 and `BUG: ...` if a promise was broken, and with 2 if the run proved too little.
 
-    python3 -B scripts/promises/check.py [--tamsin PATH] [--seed N] [--seconds S] [--hubs 1|3] [--sites 5|8] [--learner ridge|mlp|mlp-alone|python] [--self-test]
+    python3 -B scripts/promises/check.py [--tamsin PATH] [--seed N] [--seconds S] [--hubs 1|3] [--sites 5|8] [--learner ridge|trees|mlp|mlp-alone|python] [--self-test]
 
 It needs root, nft, ip, tc, strace and etcd, and only Python's own library. The record and the nodes' logs are kept unless all went well.
 """

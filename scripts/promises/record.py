@@ -41,6 +41,7 @@ from serving import ServingScenes
 
 LEARNERS = {"ridge": [], "mlp": ["--learner", "mlp", "--shards", "3", "--slices", "4", "--setting", "epochs=100"]}
 LEARNERS["mlp-alone"] = LEARNERS["mlp"] + ["--no-base"]
+LEARNERS["trees"] = ["--learner", "trees"]
 LEARNERS["python"] = ["--shards", 2, "--slices", 2]  # and --worker
 TREES = Path(__file__).resolve().with_name("marked_trees.py")
 

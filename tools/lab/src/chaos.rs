@@ -128,7 +128,8 @@ pub async fn run(args: Args) -> Result<()> {
         None => {
             cluster = Cluster::init(&program, spec.clone())?;
             // A stale member shows only in answers, so sites must go on answering while members are replayed.
-            if python.is_some() || spec.flags.iter().any(|flag| flag.ends_with("mlp")) {
+            let names_members = |flag: &String| flag.ends_with("mlp") || flag.ends_with("trees");
+            if python.is_some() || spec.flags.iter().any(names_members) {
                 for site in cluster.sites() {
                     cluster.edit(site.name(), "site.toml", |text| {
                         format!("min_serving_share = 0\n{text}")

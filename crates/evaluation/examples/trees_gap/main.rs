@@ -26,6 +26,9 @@ use self::world::{World, hash};
 
 const WEIGHTS: [f64; 8] = [0.0, 0.1, 0.25, 0.35, 0.5, 0.6, 0.75, 1.0];
 
+/// The largest synthetic hospital is this many times the smallest.
+const SKEW: f32 = 4.0;
+
 #[derive(Parser)]
 struct Args {
     /// The sign that synthetic patients show
@@ -54,7 +57,13 @@ struct Args {
 fn main() -> Result<()> {
     let args = Args::parse();
     let world = match args.sign {
-        Some(sign) => World::synthetic(sign, args.hospitals, args.hospital_records, args.seed),
+        Some(sign) => World::synthetic(
+            sign,
+            [args.hospitals; 2],
+            args.hospital_records,
+            SKEW,
+            args.seed,
+        ),
         None => World::real(&args.records, args.hospitals, args.seed)?,
     };
     if let Some(one_in) = args.write_inputs {

@@ -77,6 +77,12 @@ impl Blending {
         heeds_scores: false,
     };
 
+    /// For those of `trees`, which stay at home too; see journal/trees-from-counted-bits.md.
+    pub const TREES: Self = Self {
+        weight: 0.5,
+        ..Self::HOME
+    };
+
     /// The rule under a weight that the hospitals have chosen. They have judged the members as they
     /// are, so a small shard stands as high as a large one.
     pub fn chosen(self, weight: f64) -> Self {

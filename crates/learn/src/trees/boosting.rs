@@ -2,8 +2,9 @@
 
 use super::counting::{Block, LANES};
 use super::forest::{DOUBLING, Forest, LEAVES_MAX, Tree, score_of};
-use super::growing::{Offer, Sample, grow};
-use super::hours::{CUT_SETS, Class, Hours};
+use super::growing::{Sample, grow};
+use super::hours::{Class, Hours};
+use super::offer::Offers;
 use super::{Settings, mix};
 use crate::ensemble::BASE_RATE;
 use crate::features::Direction;
@@ -151,8 +152,8 @@ pub fn boost(
         Scored::new(others, hours.blocks, weighted, -1, weight),
         Scored::new(septic, hours.blocks, weighted, 1, 1.0),
     ];
-    let (cuts, mut samples) = (hours.cuts(settings), <[Sample; 2]>::default());
-    let mut scale = 1.0_f32;
+    let mut offers = Offers::new(hours, directions, settings);
+    let (mut samples, mut scale) = (<[Sample; 2]>::default(), 1.0_f32);
     while trees.len() < settings.trees {
         stop.check()?;
         let dice = mix(seed, trees.len() as u64);
@@ -165,28 +166,16 @@ pub fn boost(
         if drawn > 2 * settings.draws {
             continue;
         }
-        let offer = Offer {
-            cuts: &cuts[trees.len() % CUT_SETS],
-            directions: &on_offer(directions, settings.input_share, dice),
-        };
+        let offer = offers.to(trees.len(), dice);
         for (sample, class) in std::iter::zip(&mut samples, &classes) {
-            sample.fill(class.class, &class.drawn, offer.cuts);
+            sample.fill(class.class, &class.drawn, &offer.cuts);
         }
-        let tree = grow(&mut samples, &offer, settings);
+        let (tree, took_an_opening) = grow(&mut samples, &offer, settings);
+        offers.note(&tree, took_an_opening);
         for class in &mut classes {
             class.add(&tree, settings.depth);
         }
         trees.push(tree);
     }
     Ok(Forest { start, trees })
-}
-
-/// Makes all but a random share of the inputs level.
-fn on_offer(directions: &[Direction], share: f32, dice: u64) -> Vec<Direction> {
-    let is_offered = |input| f32::from(mix(dice, input) as u16) < share * 65_536.0;
-    let or_level = |(input, &direction)| match is_offered(input) {
-        true => direction,
-        false => Direction::Level,
-    };
-    (0..).zip(directions).map(or_level).collect()
 }

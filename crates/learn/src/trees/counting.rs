@@ -6,8 +6,6 @@
 
 use pulp::bytemuck::cast;
 
-use super::hours::Cuts;
-
 /// How many inputs a block has.
 pub const LANES: usize = 64;
 /// How many cuts of each input one tree chooses from: the bits of a byte.
@@ -20,6 +18,9 @@ const WORDS: usize = LANES / 2;
 /// The codes of some inputs.
 pub type Block = [u8; LANES];
 
+/// The cuts of a block's inputs.
+pub type Cuts = [Block; CUTS];
+
 /// One hour's answers to the questions about a block. Each input has a byte, and each cut a bit.
 #[derive(Clone, Copy)]
 #[repr(align(64))]
@@ -30,10 +31,24 @@ pub struct Answers([u16; WORDS]);
 #[repr(align(64))]
 pub struct Counts(pub [u16; QUESTIONS]);
 
-/// The lane and the number of the cut that a question asks about.
-pub fn lane_and_cut(question: usize) -> (usize, usize) {
-    let (bit, word) = (question / WORDS, question % WORDS);
-    (2 * word + bit / CUTS, bit % CUTS)
+/// One of the questions that are on offer to a tree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Choice {
+    pub input: usize,
+    /// Which of the input's cuts.
+    pub cut: usize,
+}
+
+impl Choice {
+    /// The one that has this place in a block's [`Counts`].
+    #[inline(always)]
+    pub fn at(block: usize, place: usize) -> Self {
+        let (bit, word) = (place / WORDS, place % WORDS);
+        Self {
+            input: block * LANES + 2 * word + bit / CUTS,
+            cut: bit % CUTS,
+        }
+    }
 }
 
 impl Answers {
@@ -51,8 +66,8 @@ impl Answers {
     }
 
     #[inline(always)]
-    pub fn is_yes(&self, question: usize) -> bool {
-        self.0[question % WORDS] >> (question / WORDS) & 1 == 1
+    pub fn is_yes(&self, choice: Choice) -> bool {
+        self.0[choice.input % LANES / 2] >> (choice.input % 2 * CUTS + choice.cut) & 1 == 1
     }
 
     /// Adds two more bits in each place. It keeps the sums' low bits, and gives the carries.

@@ -43,6 +43,10 @@ impl Question {
         input: 0,
         cut: u8::MAX,
     };
+
+    pub fn is_idle(self) -> bool {
+        self.cut == u8::MAX
+    }
 }
 
 /// An oblivious tree: it asks every hour the same questions, and the answers are the bits of the

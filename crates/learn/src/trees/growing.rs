@@ -6,9 +6,10 @@
 use std::ops::Range;
 
 use super::Settings;
-use super::counting::{Answers, Counts, LANES, QUESTIONS, lane_and_cut};
+use super::counting::{Answers, Choice, Counts, Cuts, LANES, QUESTIONS};
 use super::forest::{DEPTH_MAX, LEAVES_MAX, Question, Tree, score_of};
-use super::hours::{Class, Cuts};
+use super::hours::Class;
+use super::offer::{KEPT_CUT, Offer};
 use crate::features::Direction;
 
 /// The drawn hours of one label, and where they lie in the tree so far.
@@ -47,7 +48,8 @@ impl Sample {
 
     /// Splits every leaf. Those who answer yes go to new leaves, which follow the old ones.
     #[inline(always)]
-    fn split(&mut self, block: usize, question: usize) {
+    fn split(&mut self, choice: Choice) {
+        let answers = &self.answers[choice.input / LANES];
         let mut ayes = vec![0; self.order.len()];
         for leaf in 0..self.leaves.len() {
             let Range { start, end } = self.leaves[leaf];
@@ -55,7 +57,7 @@ impl Sample {
             for place in start..end {
                 // A branch here would often be mispredicted.
                 let hour = self.order[place];
-                let is_yes = self.answers[block][usize::from(hour)].is_yes(question);
+                let is_yes = answers[usize::from(hour)].is_yes(choice);
                 (self.order[middle], ayes[yes]) = (hour, hour);
                 middle += usize::from(!is_yes);
                 yes += usize::from(is_yes);
@@ -84,64 +86,103 @@ impl Sample {
             }
         }
     }
+
+    /// Takes back the first split, once it has been counted.
+    #[inline(always)]
+    fn rejoin(&mut self) {
+        let (noes, ayes) = self.counts.split_at_mut(self.answers.len());
+        for (all, ayes) in std::iter::zip(noes, ayes) {
+            std::iter::zip(&mut all.0, &ayes.0).for_each(|(all, ayes)| *all += ayes);
+        }
+        self.counts.truncate(self.answers.len());
+        self.leaves = vec![0..self.order.len(); 1];
+    }
 }
 
-/// What one tree may ask.
-pub struct Offer<'a> {
-    pub cuts: &'a [Cuts],
-    /// For each input, which way the tree may respond to it. It is level in those that it may not ask about.
-    pub directions: &'a [Direction],
-}
-
-/// `samples` are the hours without sepsis and the septic ones, each in one leaf.
+/// `samples` are the hours without sepsis and the septic ones, each in one leaf. It also says whether
+/// the tree begins with one of the offer's openings.
 #[inline(always)]
-pub fn grow(samples: &mut [Sample; 2], offer: &Offer, settings: &Settings) -> Tree {
-    let mut questions = [Question::IDLE; DEPTH_MAX];
-    let mut directions = Vec::new();
-    for asked in &mut questions[..settings.depth] {
-        if !directions.is_empty() {
+pub fn grow(samples: &mut [Sample; 2], offer: &Offer, settings: &Settings) -> (Tree, bool) {
+    let mut next = best_choice(samples, offer, settings).map(|(choice, _)| choice);
+    let mut took_an_opening = false;
+    if let Some(greedy) = next.filter(|_| settings.depth > 1 && !offer.openings.is_empty()) {
+        next = Some(look_ahead(samples, offer, settings, greedy));
+        took_an_opening = next != Some(greedy);
+    }
+    let (mut questions, mut levels) = ([Question::IDLE; DEPTH_MAX], Vec::new());
+    while let Some(choice @ Choice { input, cut }) = next.take() {
+        questions[levels.len()] = Question {
+            input: input as u16,
+            cut: offer.cuts[input / LANES][cut][input % LANES],
+        };
+        levels.push(offer.directions[input]);
+        for sample in &mut *samples {
+            sample.split(choice);
+        }
+        if levels.len() < settings.depth {
             for sample in &mut *samples {
                 sample.recount();
             }
-        }
-        let Some((block, question)) = best_question(samples, offer, settings.smoothing) else {
-            break;
-        };
-        let (lane, cut) = lane_and_cut(question);
-        let input = block * LANES + lane;
-        (asked.input, asked.cut) = (input as u16, offer.cuts[block][cut][lane]);
-        directions.push(offer.directions[input]);
-        for sample in &mut *samples {
-            sample.split(block, question);
+            next = best_choice(samples, offer, settings).map(|(choice, _)| choice);
         }
     }
-    let leaves = leaves(samples, &directions, settings);
-    Tree { questions, leaves }
+    let leaves = leaves(samples, &levels, settings);
+    (Tree { questions, leaves }, took_an_opening)
 }
 
-/// The block and the question that tell the labels apart best, summed over all leaves. Each sum
-/// adds the same numbers in the same order however wide the vectors are, and the first of equals wins.
+/// Of the `greedy` first question and the openings, the one that gains most together with a second.
 #[inline(always)]
-fn best_question(samples: &[Sample; 2], offer: &Offer, smoothing: f32) -> Option<(usize, usize)> {
+fn look_ahead(
+    samples: &mut [Sample; 2],
+    offer: &Offer,
+    settings: &Settings,
+    greedy: Choice,
+) -> Choice {
+    let openings = (offer.openings.iter()).map(|&input| Choice {
+        input,
+        cut: KEPT_CUT,
+    });
+    let (mut best, mut best_gain) = (greedy, 0.0);
+    for first in [greedy].into_iter().chain(openings) {
+        for sample in &mut *samples {
+            sample.split(first);
+            sample.recount();
+        }
+        let gain = best_choice(samples, offer, settings).map_or(0.0, |(_, gain)| gain);
+        if gain > best_gain {
+            (best, best_gain) = (first, gain);
+        }
+        for sample in &mut *samples {
+            sample.rejoin();
+        }
+    }
+    best
+}
+
+/// The question that tells the labels apart best, and its gain over all leaves. Each sum adds the same
+/// numbers in the same order however wide the vectors are, and the first of equals wins.
+#[inline(always)]
+fn best_choice(samples: &[Sample; 2], offer: &Offer, settings: &Settings) -> Option<(Choice, f32)> {
     let ([others, septic], blocks) = (samples, offer.cuts.len());
-    let (mut best, mut best_gain) = (None, -1.0);
+    let (mut best, mut best_gain, smoothing) = (None, -1.0, settings.smoothing);
     for block in 0..blocks {
         let mut gains = [0.0_f32; QUESTIONS];
         for leaf in 0..others.leaves.len() {
             let [all_others, all_septic] = [others, septic].map(|it| it.leaves[leaf].len() as f32);
             let (lead, hours) = (all_septic - all_others, all_septic + all_others);
             let [others, septic] = [others, septic].map(|it| &it.counts[leaf * blocks + block].0);
-            for question in 0..QUESTIONS {
-                let [others, septic] = [others[question], septic[question]].map(f32::from);
+            for place in 0..QUESTIONS {
+                let [others, septic] = [others[place], septic[place]].map(f32::from);
                 let (yes_lead, yes) = (septic - others, septic + others + 2.0 * smoothing);
                 let (no_lead, no) = (lead - yes_lead, hours + 4.0 * smoothing - yes);
-                gains[question] += (yes_lead * yes_lead * no + no_lead * no_lead * yes) / (yes * no);
+                gains[place] += (yes_lead * yes_lead * no + no_lead * no_lead * yes) / (yes * no);
             }
         }
-        for (question, gain) in gains.into_iter().enumerate() {
-            let direction = || (offer.directions).get(block * LANES + lane_and_cut(question).0);
+        for (place, gain) in gains.into_iter().enumerate() {
+            let choice = Choice::at(block, place);
+            let direction = || offer.directions.get(choice.input);
             if gain > best_gain && direction().is_some_and(|&it| it != Direction::Level) {
-                (best, best_gain) = (Some((block, question)), gain);
+                (best, best_gain) = (Some((choice, gain)), gain);
             }
         }
     }

@@ -1,16 +1,16 @@
-//! The hours that a shard's trees learn from, and the cuts that are on offer among them.
+//! The hours that a shard's trees learn from, and their quantiles.
 
 use pulp::Arch;
 use tamsin_records::Row;
 
-use super::counting::{Block, CUTS, LANES};
+use super::counting::{Block, LANES};
 use super::forest::code;
 use super::{Settings, mix};
 use crate::features::Features;
 use crate::vectors::vectorised;
 
-/// Trees take turns among this many sets of cuts, so that together they cut an input in 64 places.
-pub const CUT_SETS: usize = 8;
+/// In how many places an input can be cut.
+pub const QUANTILES: usize = 63;
 
 /// A stay's key is a hash of its first few measured hours.
 const HOURS_HASHED: usize = 4;
@@ -18,9 +18,6 @@ const HOURS_HASHED: usize = 4;
 /// No code counts as more than one in this many hours when cuts are placed. Many inputs are mostly
 /// "never measured", and all their cuts would otherwise fall there.
 const COMMONEST_ONE_IN: u64 = 16;
-
-/// For one block of inputs, each input's cuts in rising order.
-pub type Cuts = [Block; CUTS];
 
 /// The hours that have one label.
 #[derive(Default)]
@@ -76,9 +73,9 @@ impl Hours {
         });
     }
 
-    /// For each set of cuts, those of each block. They are quantiles of these very hours, so a run
-    /// that lacks a patient places them afresh.
-    pub fn cuts(&self, settings: &Settings) -> [Vec<Cuts>; CUT_SETS] {
+    /// For each block, the quantiles of its inputs. They are of these very hours, so a run that lacks
+    /// a patient finds them afresh.
+    pub fn quantiles(&self, settings: &Settings) -> Vec<[Block; QUANTILES]> {
         let mut counts = vec![[0_u32; 256]; self.blocks * LANES];
         let others_one_in = settings.septic_weight / settings.one_in;
         for (class, one_in) in std::iter::zip(&self.classes, [others_one_in, 1]) {
@@ -89,19 +86,18 @@ impl Hours {
                 }
             }
         }
-        let mut sets = std::array::from_fn(|_| vec![[[u8::MAX; LANES]; CUTS]; self.blocks]);
+        let mut blocks = vec![[[0; LANES]; QUANTILES]; self.blocks];
         for (input, counts) in counts.iter().enumerate() {
-            for (place, cut) in quantiles(counts).enumerate() {
-                let set: &mut Vec<Cuts> = &mut sets[place % CUT_SETS];
-                set[input / LANES][place / CUT_SETS][input % LANES] = cut;
+            for (codes, code) in std::iter::zip(&mut blocks[input / LANES], quantiles(counts)) {
+                codes[input % LANES] = code;
             }
         }
-        sets
+        blocks
     }
 }
 
 fn quantiles(counts: &[u32; 256]) -> impl Iterator<Item = u8> {
-    const PLACES: u64 = (CUT_SETS * CUTS) as u64;
+    const PLACES: u64 = QUANTILES as u64;
     let hours: u64 = counts.iter().copied().map(u64::from).sum();
     let mut total = 0;
     let up_to = counts.map(|count| {

@@ -9,7 +9,10 @@ mod counting;
 mod forest;
 mod growing;
 mod hours;
+mod offer;
 mod settings;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 
@@ -33,12 +36,6 @@ const CODE_VERSION: &str = "tamsin trees 1";
 
 /// It bounds the memory of a run, and lets a question name its input in 16 bits.
 const INPUTS_MAX: usize = 1024;
-
-/// What the members of `trees` count for. See journal/trees-from-counted-bits.md.
-const BLENDING: Blending = Blending {
-    weight: 0.5,
-    ..Blending::HOME
-};
 
 /// The learner.
 #[derive(Clone)]
@@ -76,7 +73,7 @@ impl Trees {
     /// training that its author did not know of.
     fn behaviour(&self) -> Result<Vec<u8>, Error> {
         let mut small = self.clone();
-        small.settings.trees = 3;
+        (small.settings.trees, small.settings.look_ahead_every) = (3, 3);
         let mut stays = Vec::from_iter((0..12).map(|number| self.features.made_up_stay(number)));
         for row in stays.iter_mut().flatten() {
             row.label = Some(row.hour.is_multiple_of(8));
@@ -91,7 +88,8 @@ impl Trees {
 
     /// How many records a checkpoint has learned from, whether any was septic, and its trees.
     fn export(&self, checkpoint: &[u8]) -> Result<(u64, bool, Vec<u8>), Error> {
-        let Some((records, &[is_septic @ (0 | 1), ref trees @ ..])) = checkpoint.split_first_chunk()
+        let Some((records, &[is_septic @ (0 | 1), ref trees @ ..])) =
+            checkpoint.split_first_chunk()
         else {
             return Err(Error::Malformed("trees: a checkpoint has no head".into()));
         };
@@ -146,7 +144,7 @@ impl Learner for Trees {
     }
 
     fn blending(&self) -> Blending {
-        BLENDING
+        Blending::TREES
     }
 
     fn may_hold_out(&self) -> bool {
@@ -169,7 +167,12 @@ impl ensemble::Runtime for Trees {
         self.forest(read_member(member)?.model).map(Arc::new)
     }
 
-    fn ensemble(&self, forests: Vec<Arc<Forest>>, ballot: Ballot, _: usize) -> Arc<dyn crate::Model> {
+    fn ensemble(
+        &self,
+        forests: Vec<Arc<Forest>>,
+        ballot: Ballot,
+        _: usize,
+    ) -> Arc<dyn crate::Model> {
         Arc::new(Ensemble {
             features: Arc::clone(&self.features),
             forests,

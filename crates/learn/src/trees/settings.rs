@@ -23,6 +23,7 @@ pub struct Settings {
     pub draws: usize,
     pub smoothing: f32,
     pub input_share: f32,
+    pub look_ahead_every: usize,
     pub hold_out: bool,
 }
 

@@ -2,7 +2,7 @@
 
 use proptest::prelude::*;
 
-use super::counting::{Answers, Block, CUTS, Counts, LANES, QUESTIONS, lane_and_cut};
+use super::counting::{Answers, Block, CUTS, Choice, Counts, QUESTIONS};
 use super::*;
 use crate::features::DEFAULT_FEATURES;
 use crate::fixtures::{FEATURES, absurd_stay, stay};
@@ -66,6 +66,32 @@ fn they_learn_what_no_line_separates_at_the_rate_at_which_it_happens() {
 }
 
 #[test]
+fn looking_ahead_finds_two_inputs_that_tell_only_together() {
+    let features = Features::parse(DEFAULT_FEATURES).unwrap();
+    let stay = |number: u8| {
+        let mut stay = features.made_up_stay(number);
+        for row in &mut stay {
+            let dice = mix(number.into(), row.hour.into());
+            let [chloride, magnesium] = [dice & 1, dice >> 1 & 1].map(|it| it as f32);
+            (row.values[18], row.values[23]) = (95.0 + 15.0 * chloride, 1.5 + magnesium);
+            row.label = Some(chloride != magnesium);
+        }
+        stay
+    };
+    let auroc = |changes| {
+        let trees = trees(DEFAULT_FEATURES, changes).unwrap();
+        let model = model(&trees, &Vec::from_iter((0..200).map(stay))).unwrap();
+        let scored = (200..250).map(stay).flat_map(|stay| {
+            std::iter::zip(model.risks(&stay), stay)
+                .map(|(risk, row)| (risk, row.label == Some(true)))
+        });
+        metrics::areas(scored).unwrap().auroc
+    };
+    assert!(auroc("trees=10,depth=2") > 0.99);
+    assert!(auroc("trees=10,depth=2,look_ahead_every=0") < 0.6);
+}
+
+#[test]
 fn where_inputs_tell_nothing_the_risk_is_the_rate_of_sepsis() {
     let mut stays = stays(0..250);
     for (number, row) in (0..).zip(stays.iter_mut().flatten()) {
@@ -92,7 +118,10 @@ fn the_bits_depend_on_no_order_and_on_no_slices() {
 fn hours_without_a_measurement_change_no_bit() {
     let trees = trees(FEATURES, "trees=20").unwrap();
     let mut sparse = stays(0..20);
-    sparse.iter_mut().flatten().for_each(|row| row.hour = 2 * row.hour + 1);
+    sparse
+        .iter_mut()
+        .flatten()
+        .for_each(|row| row.hour = 2 * row.hour + 1);
     let empty_before = |row: &Row| Row {
         label: Some(true),
         ..Row::empty(row.hour - 1)
@@ -122,16 +151,47 @@ fn every_processor_gives_the_same_bits() {
 /// else. If that is meant, raise [`CODE_VERSION`].
 #[test]
 fn the_checkpoint_and_the_risks_are_those_of_the_first_version() {
-    let trees = trees(FEATURES, FIRST_SETTINGS).unwrap();
-    let stays = stays(0..60);
-    let digest = Digest::of("checkpoint", &[&trained(&trees, &[&stays])]);
-    let risks = model(&trees, &stays).unwrap().risks(&stay(200));
-    let risks = Vec::from_iter(risks[..4].iter().map(|&risk| risk as f32));
-    assert_eq!((digest.to_string().as_str(), &risks[..]), ("", &[0.0_f32][..]));
+    let settings = "trees=50,depth=5,learning_rate=0.05,septic_weight=20,one_in=4,draws=512,\
+                    smoothing=20,input_share=0.5,look_ahead_every=20";
+    // These are more inputs than one block holds, and stay as they are when the shipped features change.
+    let signal = |(name, low, high)| {
+        format!(
+            r#"[[signal]]
+            name = "{name}"
+            normal = [{low}, {high}]
+            summaries = ["last", "step", "short", "long", "rise", "high", "low", "spread", "freshness", "count"]
+            "#
+        )
+    };
+    let vitals = [
+        ("HR", 60, 100),
+        ("O2Sat", 94, 100),
+        ("SBP", 100, 140),
+        ("MAP", 70, 100),
+    ];
+    let others = [
+        ("DBP", 50, 80),
+        ("Resp", 12, 20),
+        ("Glucose", 70, 140),
+        ("Temp", 36, 38),
+    ];
+    let signals: String = vitals.into_iter().chain(others).map(signal).collect();
+    let trees = trees(&format!("format = 1\n{signals}"), settings).unwrap();
+    let stays = wide_stays(&trees);
+    let (unseen, stays) = stays.split_first().unwrap();
+    let digest = Digest::of("checkpoint", &[&trained(&trees, &[stays])]);
+    let risks = model(&trees, stays).unwrap().risks(unseen);
+    assert_eq!(
+        (
+            digest.to_string().as_str(),
+            Vec::from_iter(risks.iter().map(|&risk| risk as f32))
+        ),
+        (
+            "374b90c2c7b1ef4bbbdd563dcc3f53d118236b4dae2c10dc42468f20faccd25c",
+            vec![0.010617647, 0.019650944, 0.37161946, 0.6857809]
+        )
+    );
 }
-
-const FIRST_SETTINGS: &str = "trees=50,depth=5,learning_rate=0.05,septic_weight=20,one_in=4,draws=512,\
-                              smoothing=20,input_share=0.5";
 
 #[test]
 fn a_risk_is_the_same_alone_and_in_a_batch() {
@@ -157,7 +217,9 @@ fn declared_directions_are_kept_where_the_labels_go_against_them() {
     };
     let mut stays = stays(0..60);
     for row in stays.iter_mut().flatten() {
-        row.label = row.label.map(|it| it ^ ((row.values[0] - 85.0).abs() > 28.0));
+        row.label = row
+            .label
+            .map(|it| it ^ ((row.values[0] - 85.0).abs() > 28.0));
     }
     // Whether the risk ever falls and ever rises, as one hour's heart rate or temperature rises.
     let moves = |features: &str| {
@@ -225,7 +287,10 @@ fn a_setting_out_of_range_is_refused_by_name() {
         "leaves=31",
     ] {
         let refusal = trees(FEATURES, change).err().unwrap().to_string();
-        assert!(refusal.contains(change.split('=').next().unwrap()), "{refusal}");
+        assert!(
+            refusal.contains(change.split('=').next().unwrap()),
+            "{refusal}"
+        );
     }
 }
 
@@ -236,7 +301,10 @@ fn a_damaged_checkpoint_is_refused() {
     let mut unknown_input = sound.clone();
     unknown_input[11] = 4;
     for damaged in [&sound[..sound.len() - 1], &sound[..9], &[], &unknown_input] {
-        assert!(matches!(trees.tally().insert(0, damaged), Err(Error::Malformed(_))));
+        assert!(matches!(
+            trees.tally().insert(0, damaged),
+            Err(Error::Malformed(_))
+        ));
     }
 }
 
@@ -252,9 +320,10 @@ proptest! {
         let codes = Vec::from_iter(chosen.iter().map(|&hour| block(hour.into())));
         let counts = Counts::of(&answers, &chosen);
         for question in 0..QUESTIONS {
-            let (lane, cut) = lane_and_cut(question);
-            prop_assert!(lane < LANES);
-            let above = codes.iter().filter(|codes| codes[lane] > cuts[cut][lane]);
+            let choice @ Choice { input, cut } = Choice::at(0, question);
+            let above = codes.iter().filter(|codes| codes[input] > cuts[cut][input]);
+            let ayes = chosen.iter().filter(|&&hour| answers[usize::from(hour)].is_yes(choice));
+            prop_assert_eq!(usize::from(counts.0[question]), ayes.count());
             prop_assert_eq!(usize::from(counts.0[question]), above.count());
         }
     }

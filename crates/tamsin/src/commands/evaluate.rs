@@ -276,8 +276,8 @@ impl Records {
         alone.base = None;
         let learner = tamsin_worker::learner(&alone, self.folder.as_deref())?;
         let members = match alone.learner.as_str() {
-            tamsin_worker::LEARNER => train_whole(&*learner, &stays)?,
-            _ => train_pooled(&*learner, &stays, |rows| bar.inc(rows))?,
+            "mlp" => train_pooled(&*learner, &stays, |rows| bar.inc(rows))?,
+            _ => train_whole(&*learner, &stays)?,
         };
         let Some(base) = self.spec.base_spec() else {
             return Ok(members);

@@ -20,7 +20,7 @@ const UNSCORED_WEIGHT: &str = "0.05";
 
 #[derive(clap::Args)]
 pub struct PlanArgs {
-    /// ridge, which is the base, or mlp, whose members are added to the base [default: ridge]
+    /// ridge, which is the base, or trees or mlp, whose members are added to the base [default: ridge]
     #[arg(long, value_name = "NAME")]
     learner: Option<String>,
     /// Add members from your own learner, started by a command such as "python -m tamsin.worker
@@ -172,9 +172,9 @@ impl PlanArgs {
             .filter(|it| it.spec.learner == spec.learner);
         let budget_so_far = alike.map_or(Budget::NONE, |plan| plan.budget);
         // The hospitals keep their layout through a change, unless another one suits the new
-        // learner.
+        // learner. Another built-in learner, which has just been given slices, always brings its own.
         let suited = tamsin_worker::usual_layout(&spec)?;
-        let usual = match present {
+        let usual = match present.filter(|_| slices.is_none()) {
             Some(present) if tamsin_worker::usual_layout(&present.spec)? == suited => {
                 present.layout
             }
@@ -221,7 +221,7 @@ impl PlanArgs {
         };
         anyhow::ensure!(
             spec.base.is_some() || weight.is_none(),
-            "this model has no members over a base, so --weight has nothing to weigh; add members with --learner mlp or --worker"
+            "this model has no members over a base, so --weight has nothing to weigh; add members with --learner trees, --learner mlp or --worker"
         );
         Ok(spec.with_weight(weight))
     }
@@ -230,7 +230,7 @@ impl PlanArgs {
     fn with_duration(&self, spec: &ModelSpec, present: Option<&ModelSpec>) -> Result<ModelSpec> {
         anyhow::ensure!(
             spec.base.is_some() || self.serve_while_retraining.unwrap_or(0) == 0,
-            "--serve-while-retraining is for members over a base, and this model has none; add members with --learner mlp or --worker, and leave out --no-base"
+            "--serve-while-retraining is for members over a base, and this model has none; add members with --learner trees, --learner mlp or --worker, and leave out --no-base"
         );
         let so_far_ms = present.map_or(0, ModelSpec::serve_while_retraining_ms);
         Ok(spec.serving_while_retraining(self.serve_while_retraining.unwrap_or(so_far_ms)))
@@ -252,7 +252,7 @@ impl PlanArgs {
         if is_base(spec) {
             anyhow::ensure!(
                 !self.no_base,
-                "--no-base leaves nothing to serve; add members with --learner mlp or --worker"
+                "--no-base leaves nothing to serve; add members with --learner trees, --learner mlp or --worker"
             );
             spec.settings = settings.unwrap_or(std::mem::take(&mut spec.settings));
             return amend(&mut spec.settings, &self.base_settings);
@@ -349,6 +349,13 @@ mod tests {
                 assert_eq!(proposed.spec, plan(&next, None).spec);
             }
         }
+    }
+
+    #[test]
+    fn trees_do_not_inherit_the_small_shards_of_an_mlp() {
+        let flags = Flags::parse_from(["propose", "--learner=trees"]);
+        let trees = flags.plan.plan(Some(plan("--shards=20", None)), 4).unwrap();
+        assert_eq!((trees.layout.shards, trees.layout.slices), (1, 1));
     }
 
     #[test]

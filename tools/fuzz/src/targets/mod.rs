@@ -23,6 +23,7 @@ pub const TARGETS: &[(&str, Setup, u64)] = &[
     ("mlp-contribution", || models::contribution("mlp"), 1_000),
     ("ridge-settings", || models::settings("ridge"), 300),
     ("ridge-contribution", || models::contribution("ridge"), 100),
+    ("trees-settings", || models::settings("trees"), 300),
     ("onnx", models::onnx, 30_000),
     ("to-hub", messages::to_hub, 3_000),
     ("to-site", messages::to_site, 3_000),

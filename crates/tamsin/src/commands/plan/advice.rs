@@ -25,7 +25,10 @@ pub fn on(plan: &TrainingPlan, network: &Network) -> Result<Vec<String>> {
     let is_shared = tamsin_worker::learner(&plan.spec, None)?.blending().shared;
 
     let mut lines = Vec::new();
-    if records > 0 {
+    if records > 0 && plan.spec.learner == "trees" {
+        let verdict = super::trees::verdict(records).join(" ");
+        lines.push(format!("Trees {verdict}"));
+    } else if records > 0 {
         let shard_records = records / u64::from(plan.layout.shards.max(1));
         let gap = Gap::nearest(hospitals, shard_records, plan.layout.slices, is_shared);
         lines.push(format!(

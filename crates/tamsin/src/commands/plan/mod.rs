@@ -7,6 +7,7 @@ pub mod refusals;
 mod report;
 mod rules;
 mod search;
+mod trees;
 
 use std::time::Duration;
 
@@ -37,6 +38,7 @@ const RECORDS_A_PATIENT: u64 = 40;
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  tamsin plan --full-retrain 3days\n  \
     tamsin plan --full-retrain 3days --cores-a-shard 16\n  \
+    tamsin plan --learner trees --records 2M --sites 8\n  \
     tamsin plan --full-retrain 3days --deadline 12h --members-add 2\n  \
     tamsin plan --learner mlp --records 500M --sites 400 --speed 2000 --requests-a-day 45k")]
 pub struct Args {
@@ -65,8 +67,9 @@ pub struct Args {
     /// How many hospitals
     #[arg(long, default_value_t = 40, value_parser = value_parser!(u32).range(1..=1000))]
     sites: u32,
-    /// Records that one core trains in a second
-    #[arg(long, value_name = "RECORDS", required_unless_present = "full_retrain")]
+    /// Records that one core trains in a second. Only `--learner trees` needs neither this nor
+    /// --full-retrain
+    #[arg(long, value_name = "RECORDS")]
     speed: Option<f64>,
     /// Or else how long one core takes to train one hospital's records, such as 3days
     #[arg(long, value_name = "TIME", conflicts_with = "speed", value_parser = parse_duration)]
@@ -108,6 +111,8 @@ enum Learner {
     Ridge,
     /// The same model, but replayed
     RidgeEverySlice,
+    /// The boosted trees that ship with Tamsin
+    Trees,
     /// The small networks that ship with Tamsin
     Mlp,
     /// Your own, whose accuracy has not been measured
@@ -171,7 +176,14 @@ struct Plan {
     most_for_members: Option<Choice>,
 }
 
-pub fn run(args: Args) -> Result<()> {
+pub fn run(mut args: Args) -> Result<()> {
+    if args.speed.is_none() && args.full_retrain.is_none() {
+        ensure!(
+            args.learner == Learner::Trees,
+            "say how fast your learner trains, with --speed or --full-retrain"
+        );
+        args.speed = Some(trees::RECORDS_A_SECOND);
+    }
     ensure!(
         args.site_records() >= RECORDS_A_PATIENT,
         "each hospital needs {RECORDS_A_PATIENT} records at least"
@@ -189,6 +201,7 @@ pub fn run(args: Args) -> Result<()> {
         println!("{}", serde_json::to_string_pretty(&plan)?);
     } else {
         args.print(&plan);
+        args.advise_on_trees();
     }
     Ok(())
 }
@@ -212,8 +225,11 @@ impl Args {
 
     /// How the members count beside the base, if there are both.
     fn blending(&self) -> Option<Blending> {
-        let has_base = !self.no_base && matches!(self.learner, Learner::Mlp | Learner::Other);
-        has_base.then_some(if self.members_stay_home {
+        let has_base =
+            !self.no_base && !matches!(self.learner, Learner::Ridge | Learner::RidgeEverySlice);
+        has_base.then_some(if self.learner == Learner::Trees {
+            Blending::TREES
+        } else if self.members_stay_home {
             Blending::HOME
         } else if self.learner == Learner::Mlp {
             Blending::MLP

@@ -15,7 +15,7 @@ const LITTLE_WEIGHT: f64 = 0.05;
 impl Args {
     pub(super) fn print(&self, plan: &Plan) {
         print_table(&plan.choices);
-        if self.blending().is_some() {
+        if plan.choices.iter().any(|it| it.measured_gap.is_some()) {
             println!(
                 "\nThis table is of the strict rule. The gap is in points of AUROC below pooled \
                  training, with no erasure under way.\nIt was measured with `mlp`, on the worst of \

@@ -156,6 +156,9 @@ impl Args {
         if self.learner == Learner::Ridge {
             return vec![Layout::BASE];
         }
+        if self.learner == Learner::Trees {
+            return vec![tamsin_learn::default_layout("trees")];
+        }
         let mut layouts = Vec::new();
         for (shards, records) in self.shard_sizes() {
             for layout in SLICES.map(|slices| Layout { shards, slices }) {
@@ -219,7 +222,7 @@ impl Args {
                     .shard_sizes()
                     .filter(|&(shards, _)| shards == layout.shards)
                     .find_map(|(_, records)| accuracy::mlp_alone(records, layout.slices)),
-                Learner::Other => None,
+                Learner::Trees | Learner::Other => None,
                 Learner::Ridge | Learner::RidgeEverySlice => Some(accuracy::RIDGE_COST),
             },
             storm_loss: None,
@@ -258,7 +261,7 @@ impl Args {
             }),
             auroc_cost: lost_from(blending.weight),
             storm_loss: lost_from(settled),
-            measured_gap: Some(gap),
+            measured_gap: Some(gap).filter(|_| self.learner != Learner::Trees),
             ..alone
         };
         if trial.is_strict {
