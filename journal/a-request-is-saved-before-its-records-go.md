@@ -17,6 +17,8 @@ The request was never acknowledged, so its client sends it again, which ends the
 **The runs.** Chance did not bring it back: on the code that had failed, 5 runs of the test and 3 runs of 120 s with that fault alone all passed, on eight shared cores. So this is the cause by inference, and not by that run's logs.
 `test_a_crash_and_a_lost_ledger_cost_no_records_of_a_request_that_nobody_saved` in `tests/test_disks.py` forces the order, by making the log's write hang. It failed at its first run with `records_missing` and 304 of 312 records, and passes with the fix.
 
+With the fix, the commands of all 19 tests in `tools/lab/tests/lab/chaos.rs` ran once each, two at a time on eight shared cores, at a load of 50 to 120. All kept every promise.
+
 The simulator could not see this. It excuses the loss of any patient whom some ledger once accepted for erasure, even one that was lost.
 
 **The options.**
