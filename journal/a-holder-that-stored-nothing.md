@@ -14,14 +14,14 @@
 which no list can have (`Work::nothing_stored`). No message, event or certificate changes its shape, and no earlier ledger has that digest, so each replays as before. The site still takes every step of a holder.
 Only the outcome and the list of holders leave it out, and the verifier checks its signature on that claim like any other.
 
-**Who may say it.** Only the process that made the enrolment, and that never let a load of the patient write. The hub disregards the claim if the site has ever confirmed records of the patient.
+**Who may say it.** At first only the process that made the enrolment, and that never let a load of the patient write. The hub disregards the claim if the site has ever confirmed records of the patient.
 
 **Two wrong guesses,** both caught by reading before the first run.
 
 - The site's saved roster looked like the proof that nothing was written. But a welcome adds every patient whom the site owes an erasure to that roster, so one broken connection would have lost the knowledge. A patient now leaves the set of the unwritten at the moment that a load is let through.
 - It looked enough to change the outcome. But the receipt of the completion named the site as a holder. After a lost ledger and a restart, the site would attest in the ordinary way, and the certificate would have had a holder, no addendum and the outcome `not_found`, which the verifier refuses. Receipts now leave the site out, so it would get an addendum.
 
-**What remains.** A site that restarts between the enrolment and its attestation counts as a holder. Its disk then has the same bytes as an old backup of a site that did write, and died before it confirmed. Saying `not_found` there would be the worse error.
+**What remained** is [fixed](where-nothing-stored-is-kept.md), but for a reboot. A site that restarts between the enrolment and its attestation counts as a holder. Its disk then has the same bytes as an old backup of a site that did write, and died before it confirmed. Saying `not_found` there would be the worse error.
 [An outside test](outside-test-of-lists.md) found that this argument holds only after a reboot, since a site's witness in memory otherwise shows that its disk has not gone back.
 
 We also rolled the ledger back after the completion, to three moments, each with and without a restart of the site. All six certificates verified and said `not_found`.

@@ -406,8 +406,8 @@ Two runs with the full deck, 3 hubs and 5 sites, used a debug build from about c
 | 73101 | `ridge` | 81 | 720,624 | 2,730 | 8 (6), 38 (6), 72 (1); a client also stopped |
 | 73102 | `mlp` | 82 | 756,611 | 3,242 | 8 (6), 38 (6), 42 (1), 52 (1), 62 (17); 65 until its judge was changed |
 
-- **62 is the product.** An erasure overtook a first load, and said `not_found`. After the ledger was lost it got the [known addendum](../docs/known-issues.md) of a hospital that had stored nothing. All 17 concern that patient.
-- **42 is the product, and is open.** While a recovery left out the holder of an unmerged duplicate, its draft got 404, and the status did not name it. The erasure stayed `fenced` and waited for that hospital.
+- **62 is the product.** An erasure overtook a first load, and said `not_found`. After the ledger was lost it got the addendum of a hospital that had stored nothing, which is [fixed](where-nothing-stored-is-kept.md). All 17 concern that patient.
+- **42 is the product, and is [fixed](a-draft-outlasts-its-roster.md).** While a recovery left out the holder of an unmerged duplicate, its draft got 404, and the status did not name it. The erasure stayed `fenced` and waited for that hospital.
   Probably the duplicate counts as an idle number while that roster is away. The clerk then asked for it by name, so we did not see whether the draft returns.
 - **8 and 38 are the check.** A lookup that we had just added asked about a number that an index had linked, which is rightly erased with its chart. All twelve are of that shape, which no longer asks.
 - **65 was the judge.** What a link's draft erases now goes under its patient's case, so such a line has the time of the approval. The judge now demands that time and that approver, and both records keep it. Nobody else has read that change.

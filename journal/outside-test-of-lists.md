@@ -9,8 +9,8 @@ Somebody who wrote none of it tested commit 3476ac74 on real processes, against 
 | If hospitals approved a patient's drafts in turn, each named the previous approver's hospital as the requester. The hospital that had taken the request lost its own case reference in this way. | Fixed. An approval now looks at all the erased identifiers of the person, and not only at the one next to the draft. |
 | A list of 50,600 ids with 600 of a hospital's 1,000 patients, 300 in each part, got no warning from `tamsin erase --dry-run`, and `is_large` was false in Python. The share itself was shown. A registry's list was never affected. | Fixed. The parts' sum is judged by the same rule. |
 | A list with lost zeros that needed a second person was never called unmatched, unless its approver ran `drafts show`. `drafts approve` printed `complete` for each id. | It now warns of those that nobody held, if they are complete at once. It still exits with 0, since a registry's draft of a few unknown ids is ordinary. |
-| A site that restarts before it attests counts as a holder of a patient whom it never stored. | A [known issue](../docs/known-issues.md). After a reboot it is a [limit](../docs/limits.md#a-site-reboots-during-a-patients-first-load), since only then do two pasts leave the same bytes. |
-| A ledger that loses that attestation gives an addendum. | A known issue, since a receipt could keep the claim. |
+| A site that restarts before it attests counts as a holder of a patient whom it never stored. | [Fixed](where-nothing-stored-is-kept.md). After a reboot it is a [limit](../docs/limits.md#a-site-reboots-during-a-patients-first-load), since only then do two pasts leave the same bytes. |
+| A ledger that loses that attestation gives an addendum. | [Fixed](where-nothing-stored-is-kept.md). A receipt keeps the claim. |
 
 The test of each fix failed on 3476ac74. The last two were known from the journal, and now have scripts, each of which passes with `control`. None of the five was tried on 58204880.
 

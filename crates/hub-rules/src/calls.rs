@@ -6,8 +6,8 @@ use itertools::Itertools;
 use tamsin_protocol::runs::RunNews;
 use tamsin_protocol::trail::Deposit;
 use tamsin_protocol::{
-    CALL_PATIENTS_MAX, Call, CallId, Commitment, Endorsement, ErasureOrder, Event, Pseudonym,
-    Query, Reply, RosterStatus, SiteId, Wanted,
+    CALL_PATIENTS_MAX, Call, CallId, Commitment, CompletionDetail, Endorsement, ErasureOrder,
+    Event, Pseudonym, Query, Reply, RosterStatus, SiteId, Wanted,
 };
 
 use super::entry_builder::{DeferredReply, EntryBuilder, Outcome, over_quota};
@@ -127,6 +127,21 @@ impl EntryBuilder<'_> {
                 Ok(()) => return DeferredReply::Deposited(id),
                 refused => refused,
             },
+            Call::NoteUnwritten(pseudonyms) => {
+                let detail = |identifier| CompletionDetail::Unwritten { identifier, site };
+                let mut details = Vec::from_iter(pseudonyms.into_iter().map(detail));
+                details.retain(|&detail| self.state.lacks_detail(detail));
+                // Without them the site only counts as a holder, so no recovery waits for a quota.
+                if !details.is_empty() {
+                    self.add(
+                        quotas,
+                        site,
+                        Event::CompletionDetails(details),
+                        Purpose::Confirmation,
+                    );
+                }
+                Ok(())
+            }
             Call::NoteUnknownLoss(stands) if stands == self.state.has_unknown_loss(site) => Ok(()),
             // The site cannot tell whom it has lost, but the ledger can.
             Call::NoteUnknownLoss(true) if self.state.has_final_roster(site) => Ok(()),
@@ -229,6 +244,7 @@ impl EntryBuilder<'_> {
                 | Call::RestoreCopies(_)
                 | Call::RestoreRoster { .. }
                 | Call::RestoreSeals(_)
+                | Call::NoteUnwritten(_)
                 | Call::Vouch { .. }
                 | Call::Excuse(_)
                 | Call::CheckTrail(_)
@@ -316,6 +332,7 @@ impl EntryBuilder<'_> {
         self.charge(quotas, site, event, purpose)?;
         let name = Default::default();
         self.draft_rivals(tamsin_protocol::Author { site, name }, rivals);
+        self.keep_drafts_of_enrolled(additions.into_iter().map(Pseudonym));
         Ok(())
     }
 

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use itertools::Itertools;
-use tamsin_protocol::{PairRemark, PatientLink, Position, Pseudonym, Remark, Vocabulary};
+use tamsin_protocol::{Event, PairRemark, PatientLink, Position, Pseudonym, Remark, Vocabulary};
 use tamsin_state::ends;
 
 use super::entry_builder::EntryBuilder;
@@ -41,6 +41,50 @@ impl EntryBuilder<'_> {
         self.name_drafts(idle, Position::default());
     }
 
+    /// Keeps the drafts that records under these identifiers cause from resting on a roster, of which the
+    /// keepers have no copy.
+    pub(super) fn keep_drafts_of_enrolled(&mut self, enrolled: impl Iterator<Item = Pseudonym>) {
+        let may_wait = self.state.has_waiting_pairs() || !self.erasing.is_empty();
+        if !may_wait || self.state.vocabulary() < Vocabulary::THIRD {
+            return;
+        }
+        let mut remarks = Vec::new();
+        for id in enrolled {
+            let erased = self
+                .links
+                .neighbours(id)
+                .filter(|&other| self.is_erased(other));
+            remarks.extend(
+                erased
+                    .filter(|_| !self.is_erased(id))
+                    .map(|other| PairRemark {
+                        ends: ends(id, other),
+                        remark: Remark::Enrolled,
+                    }),
+            );
+        }
+        if !remarks.is_empty() {
+            self.restore_links(remarks, Vec::new());
+        }
+    }
+
+    /// The same for those ends of `pairs` that the ledger or this entry has on a roster.
+    pub(super) fn keep_drafts_with_records(&mut self, pairs: impl Iterator<Item = [Pseudonym; 2]>) {
+        let is_enrolled = |&id: &Pseudonym| {
+            let enrols = |event: &Event| matches!(event, Event::Enrol { pseudonyms, .. } if pseudonyms.binary_search(&id).is_ok());
+            self.state.erasures().waiting_for(id).next().is_some()
+                || !self.enrolling.is_empty() && self.events.iter().any(enrols)
+        };
+        let waiting = pairs.filter_map(|ends| {
+            ends.into_iter()
+                .filter(|&end| !self.is_erased(end))
+                .exactly_one()
+                .ok()
+        });
+        let enrolled = BTreeSet::from_iter(waiting.filter(is_enrolled));
+        self.keep_drafts_of_enrolled(enrolled.into_iter());
+    }
+
     /// Gives new ids to some of the drafts whose ids the first vocabulary had given to other drafts before.
     pub(super) fn rename_reused_drafts(&mut self) {
         let mut pairs = BTreeSet::new();
@@ -58,6 +102,7 @@ impl EntryBuilder<'_> {
         if self.state.vocabulary() == Vocabulary::FIRST {
             return;
         }
+        self.keep_drafts_with_records(pairs.iter().copied());
         let (mut persons, mut ids, mut remarks) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
         for &ends in &pairs {
             let erased = ends.into_iter().filter(|&end| self.is_erased(end));

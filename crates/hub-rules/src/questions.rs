@@ -152,6 +152,7 @@ impl EntryBuilder<'_> {
         let words = step.filter_map(|ends| self.links.get(ends));
         let waiting = Vec::from_iter(words.filter(|&word| state.as_waiting(word).is_some()));
         self.question_late_carriers(&waiting);
+        self.keep_drafts_with_records(waiting.iter().map(|word| word.ends));
         pairs.next()
     }
 

@@ -57,7 +57,7 @@ impl EntryBuilder<'_> {
         if !removed.is_empty() {
             self.events.push(Event::RemovalsKept(removed));
         }
-        held.retain(|&pseudonym| !state.was_ever_held(pseudonym));
+        held.retain(|&pseudonym| !state.was_surely_held(pseudonym));
         if !held.is_empty() {
             self.events.push(Event::WereHeld(held));
         }

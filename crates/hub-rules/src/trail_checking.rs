@@ -199,7 +199,7 @@ impl EntryBuilder<'_> {
             return Err(over_quota());
         }
         // No restored roster has a patient who came after the backup, and yet the outcome is `erased`.
-        held.retain(|&id| !id.is_stay() && !self.state.was_ever_held(id));
+        held.retain(|&id| !id.is_stay() && !self.state.was_surely_held(id));
         self.events
             .extend((!held.is_empty()).then_some(Event::WereHeld(held)));
         self.restore_requests(site, requests)

@@ -70,6 +70,14 @@ pub enum CompletionDetail {
         person: crate::PersonMark,
         identifier: Pseudonym,
     },
+    /// `site` had attested that it never stored a record of `identifier`. This is of the third vocabulary.
+    StoredNothing { identifier: Pseudonym, site: SiteId },
+    /// `site` had enrolled `identifier` when that was erased, and had neither confirmed records nor attested.
+    /// This is of the third vocabulary.
+    OnlyEnrolled { identifier: Pseudonym, site: SiteId },
+    /// `site` says in this recovery that it has stored nothing of `identifier` so far. No receipt has this, since
+    /// a load may follow. It is of the third vocabulary.
+    Unwritten { identifier: Pseudonym, site: SiteId },
 }
 
 impl CompletionDetail {
@@ -77,7 +85,10 @@ impl CompletionDetail {
     pub fn erasure(&self) -> Option<Pseudonym> {
         match *self {
             Self::Addendum(holding, ..) => Some(holding.erasure),
-            Self::Purged { identifier, .. } => Some(identifier),
+            Self::Purged { identifier, .. }
+            | Self::StoredNothing { identifier, .. }
+            | Self::OnlyEnrolled { identifier, .. }
+            | Self::Unwritten { identifier, .. } => Some(identifier),
             Self::Unsure { .. } | Self::Member { .. } => None,
         }
     }
@@ -87,6 +98,9 @@ impl CompletionDetail {
         match self {
             Self::Unsure { site, .. }
             | Self::Purged { site, .. }
+            | Self::StoredNothing { site, .. }
+            | Self::OnlyEnrolled { site, .. }
+            | Self::Unwritten { site, .. }
             | Self::Addendum(LateHolding { site, .. }, ..) => Some(site),
             Self::Member { .. } => None,
         }

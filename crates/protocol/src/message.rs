@@ -268,6 +268,8 @@ pub enum Call {
     /// Asks which deeds of these lines the ledger [lacks](Reply::Lacks). It does those again that an officer
     /// has confirmed.
     CheckTrail(Vec<TrailLine>),
+    /// In a recovery: the site may have enrolled these patients in lost entries, and has stored nothing of them.
+    NoteUnwritten(Vec<Pseudonym>),
 }
 
 impl Call {
@@ -298,6 +300,7 @@ impl Call {
             Self::Query(Query::Withdrawn(pairs)) => 2 * pairs.len(),
             Self::Link(change) => change.links(),
             Self::Confirm(seals) | Self::RestoreSeals(seals) => seals.len(),
+            Self::NoteUnwritten(pseudonyms) => pseudonyms.len(),
             Self::RestoreRequests(requests) => requests.len(),
             // Only opening them would tell. A keeper cannot split a batch, so no length is refused.
             Self::RestoreCopies(copies) => copies.len(),
@@ -518,6 +521,10 @@ pub struct Welcome {
     pub omitted: OmittedBuckets,
     /// Those of them that wait in drafts, and that the site must not train on.
     pub set_aside: Vec<Pseudonym>,
+    /// Those of them of whom the site has attested, in entries that are lost, that it stored nothing.
+    pub stored_nothing: Vec<Pseudonym>,
+    /// The run of this site that joined the ledger last.
+    pub last_run: Option<u64>,
     /// The quotas that hold the site back.
     pub quotas_used_up: Vec<Quota>,
     /// The erased or set-aside patients whom its members may still have seen, oldest first.

@@ -93,6 +93,9 @@ pub enum Remark {
     /// The word at `position` was said at `time_ms`, since 1970, and a fast clock had left the positions
     /// ahead of that. This is of the third vocabulary.
     Dated { position: Position, time_ms: u64 },
+    /// One end is erased, and a hospital has enrolled the other. The pair is a draft even if a ledger that has
+    /// lost entries lacks that hospital's roster. This is of the third vocabulary.
+    Enrolled,
 }
 
 impl Remark {

@@ -86,10 +86,12 @@ pub(super) struct Pending {
 /// The enrolments that this site may have to take back.
 #[derive(Default)]
 pub(super) struct Unenrolling {
-    /// The patients whom this process has asked to enrol, and whose loads have not got further.
+    /// The patients whom the site has asked to enrol since the machine booted, and whose loads have not got further.
     pub(super) unwritten: BTreeSet<Pseudonym>,
     /// Those who were among them when they were erased, and so cannot leave the roster.
     pub(super) overtaken: BTreeSet<Pseudonym>,
+    /// See [`Unwritten::runs`](super::Unwritten). It is empty until the first welcome.
+    pub(super) runs: Vec<u64>,
     /// The call that this session has in flight, when it was sent, and its patients.
     pub(super) call: Option<(CallId, Millis, Vec<Pseudonym>)>,
     pub(super) rests_until: Millis,

@@ -144,6 +144,9 @@ pub enum Output {
     Remember(Arc<SignedConfiguration>),
     /// Likewise for [`Memory::losses`].
     RememberLosses(Vec<(Pseudonym, Seal)>),
+    /// Replaces [`Memory::unwritten`], before any later output is carried out. If that fails, nothing may be
+    /// left of the last one.
+    WitnessUnwritten(super::Unwritten),
     /// Makes every earlier save durable, with this head, and then deletes the [added logs](Memory::added).
     ForgetAddedLogs(SignedHead),
     /// Saves [`Memory::checked_trail`].

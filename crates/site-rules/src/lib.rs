@@ -45,7 +45,7 @@ use self::interface::Verdict;
 pub use self::interface::{
     ClientRequest, Disk, Leaving, Outcome, Output, Recalled, Settings, TrailScope, Trouble,
 };
-pub use self::memory::{Memory, Note};
+pub use self::memory::{Memory, Note, Unwritten};
 use self::recovery::{History, Recovery};
 use self::serving::Serving;
 use self::session::Session;
@@ -91,7 +91,7 @@ impl Site {
         memory.configuration.take_if(|_| replayed.is_none());
         memory.may_have_forgotten |= memory.head.is_none();
         let holdings = Holdings::remembered(settings.incarnation.site, settings.secret, &memory);
-        let core = Core {
+        let mut core = Core {
             governance: replayed.unwrap_or_else(|| settings.founding.clone()),
             accepted: None,
             settings,
@@ -124,6 +124,9 @@ impl Site {
             trouble: None,
             outputs: Vec::new(),
         };
+        if core.memory.may_be_old {
+            core.forget_unwritten();
+        }
         Self {
             core,
             link: Link::Down,
@@ -405,6 +408,7 @@ impl Site {
     /// As after a reboot, the disk [may be old](Memory::may_be_old) until a new session shows otherwise.
     pub fn note_clock_leap(&mut self) {
         self.core.memory.may_be_old = true;
+        self.core.forget_unwritten();
         if self.leaving.is_none() {
             self.hang_up();
         }
@@ -631,6 +635,7 @@ impl Core {
         drop(expected);
         let has_head = self.memory.head.is_some();
         self.quotas_used_up.clone_from(&welcome.quotas_used_up);
+        self.review_unwritten(&welcome, &known);
         let history = History::open(self, &welcome, &known)?;
         if !welcome.vouched && (welcome.halted || !history.is_consistent()) {
             // Another history may take them back.

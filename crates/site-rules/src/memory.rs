@@ -54,6 +54,8 @@ pub struct Memory {
     /// The head of the last acknowledgement or page, as noted off the disk. It shows the ledger's loss
     /// of that even if the disk has gone back too. After a reboot there is none until the next page.
     pub witnessed: Option<SignedHead>,
+    /// The patients whom the last process enrolled and never stored, as noted off the disk.
+    pub unwritten: Unwritten,
     /// If the audit trail has been checked against the ledger since this log was last restored: how many
     /// lines of earlier releases it had then.
     pub checked_trail: Option<u64>,
@@ -64,6 +66,16 @@ pub struct Memory {
     pub trail_scope: super::TrailScope,
     /// Where the site keeps whatever grows with its erasures. [`Self::spill_to`] sets it.
     pub scratch: Scratch,
+}
+
+/// The patients whom a site has enrolled, and of whom it has let no load write. The machine's memory keeps
+/// this for the next process. A disk must not, since an old copy would deny what was written later.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unwritten {
+    /// If a run other than these has joined the ledger last, it may have written on another machine.
+    pub runs: Vec<u64>,
+    /// In no order.
+    pub patients: Vec<Pseudonym>,
 }
 
 impl Memory {

@@ -97,10 +97,7 @@ impl Session {
             (named.into_iter()).partition(|&pseudonym| core.holdings.is_unknown(pseudonym));
         let call = (!pseudonyms.is_empty()).then(|| {
             let commitment = core.commit_to(core.holdings.root_with(&pseudonyms));
-            let is_new = |id: &&Pseudonym| !core.memory.roster.contains(id);
-            core.unenrolling
-                .unwritten
-                .extend(pseudonyms.iter().filter(is_new));
+            core.note_unwritten(&pseudonyms);
             let pseudonyms = pseudonyms.clone();
             self.call(
                 core,
@@ -200,10 +197,7 @@ impl Enrolment {
                 enrolled.extend(core.holdings.enrolled(pseudonyms));
             }
         }
-        for (pseudonym, _) in &enrolled {
-            core.unenrolling.unwritten.remove(pseudonym);
-            core.unenrolling.overtaken.remove(pseudonym);
-        }
+        core.note_written(enrolled.iter().map(|&(pseudonym, _)| pseudonym));
         let notes = core.enrol(enrolled.into_iter().map(|(pseudonym, _)| pseudonym));
         if !notes.is_empty() {
             core.save(notes);

@@ -63,6 +63,7 @@ pub(crate) struct Driver {
     serving: Arc<Serving>,
     trail_reader: mpsc::UnboundedSender<(u64, TrailScope)>,
     log_twins: Vec<std::path::PathBuf>,
+    witness: std::path::PathBuf,
     log_tasks: std::sync::mpsc::Sender<LogTask>,
     served_log: std::sync::mpsc::SyncSender<Lineage>,
     offered_log: std::sync::mpsc::SyncSender<Lineage>,
@@ -126,6 +127,7 @@ impl Driver {
             )?,
             serving: Arc::clone(&site.serving),
             trail_reader,
+            witness,
             log_twins,
             log_tasks,
             served_log: served_log::start(site.config.data_dir.join(served_log::SERVED))?,
@@ -382,6 +384,7 @@ impl Driver {
                     let may_have_ended = false;
                     self.remember(log_format::LOSSES, &(losses, may_have_ended));
                 }
+                Output::WitnessUnwritten(it) => crate::witness::save_unwritten(&self.witness, &it),
                 Output::Follow(plans) => {
                     self.plans = Some(plans);
                     self.follow();

@@ -10,15 +10,17 @@
 //! back too.
 //!
 //! After that note, the file lists the site's runs, which orders the histories that they have made.
+//! A second file has the patients who are [enrolled and unwritten](Unwritten), while there are any.
 
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use tamsin_protocol::SignedHead;
+use tamsin_site_rules::Unwritten;
 
-use crate::log_record::{decode, encode};
+use crate::log_record::{bytes_for, decode, encode};
 
 /// Room for a mark and the largest head.
 const NOTE_BYTES: usize = 256;
@@ -88,4 +90,30 @@ pub(crate) fn add_run(path: &Path, run: u64) -> io::Result<Vec<u64>> {
     file.write_all_at(runs.as_flattened(), NOTE_BYTES as u64)
         .inspect_err(|_| _ = file.set_len(NOTE_BYTES as u64))?;
     Ok(runs.into_iter().map(u64::from_le_bytes).collect())
+}
+
+/// It has no extension, since those name the locks of audits.
+fn unwritten_path(witness: &Path) -> PathBuf {
+    let mut path = witness.as_os_str().to_owned();
+    path.push("-unwritten");
+    path.into()
+}
+
+/// Nobody, if the file is missing or torn. The site then counts as a holder of all whom it has enrolled.
+pub(crate) fn read_unwritten(witness: &Path) -> Unwritten {
+    let path = unwritten_path(witness);
+    let opened = path.exists().then(|| tamsin_ledger::open_in_memory(&path));
+    let read = || decode(&opened?.ok()?.1).ok()?;
+    read().unwrap_or_default()
+}
+
+pub(crate) fn save_unwritten(witness: &Path, unwritten: &Unwritten) {
+    let path = unwritten_path(witness);
+    // The last list goes first, so that no failure leaves it standing.
+    _ = fs::remove_file(&path);
+    if !unwritten.patients.is_empty()
+        && let Ok((file, _)) = tamsin_ledger::open_in_memory(&path)
+    {
+        _ = file.write_all_at(&encode(unwritten, bytes_for(unwritten)), 0);
+    }
 }

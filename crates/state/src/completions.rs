@@ -33,6 +33,7 @@ impl State {
         if !self.lacks_detail(detail) {
             return;
         }
+        let epoch = self.epoch();
         let earlier = &mut self.earlier_completions;
         match detail {
             CompletionDetail::Unsure { completed_ms, site } => {
@@ -43,6 +44,15 @@ impl State {
             }
             CompletionDetail::Member { person, identifier } => {
                 earlier.members.insert((person, identifier), ());
+            }
+            CompletionDetail::StoredNothing { identifier, site } => {
+                earlier.stored_nothing.insert((identifier, site), ());
+            }
+            CompletionDetail::OnlyEnrolled { identifier, site } => {
+                earlier.only_enrolled.insert((identifier, site), ());
+            }
+            CompletionDetail::Unwritten { identifier, site } => {
+                earlier.unwritten.insert((identifier, site), epoch);
             }
             CompletionDetail::Addendum(holding, times, era) => {
                 self.restore_addendum(now, holding, times, era);
@@ -64,6 +74,17 @@ impl State {
             }
             CompletionDetail::Member { person, identifier } => {
                 earlier.members.get((person, identifier)).is_none()
+            }
+            // Outside a halt, the ledger may have lacked the erasure and let a load through.
+            CompletionDetail::StoredNothing { identifier, site } => {
+                self.is_halted() && earlier.stored_nothing.get((identifier, site)).is_none()
+            }
+            CompletionDetail::OnlyEnrolled { identifier, site } => {
+                earlier.only_enrolled.get((identifier, site)).is_none()
+            }
+            CompletionDetail::Unwritten { identifier, site } => {
+                let is_said = earlier.unwritten.get((identifier, site)) == Some(self.epoch());
+                self.epoch() > 0 && !self.knows_roster(site) && !is_said
             }
             CompletionDetail::Purged { identifier, site } => !self.had_purged(identifier, site),
             CompletionDetail::Addendum(holding, times, era) => {
@@ -136,8 +157,13 @@ impl State {
             .chain(completions.map(Subject::Completion))
     }
 
-    /// Whether a hospital held `pseudonym` in a lost history. It may have lost its disk since.
+    /// Whether a hospital held `pseudonym` in a lost history, or cannot rule that out.
     pub(super) fn was_held_earlier(&self, pseudonym: Pseudonym) -> bool {
+        self.was_surely_held_earlier(pseudonym) || self.may_have_been_stored_earlier(pseudonym)
+    }
+
+    /// Whether a hospital held `pseudonym` in a lost history. It may have lost its disk since.
+    pub(super) fn was_surely_held_earlier(&self, pseudonym: Pseudonym) -> bool {
         let mut completions = self.earlier_completions.of(pseudonym);
         self.held_earlier.get(pseudonym).is_some()
             || completions.any(|(holder, _)| holder.is_some())
@@ -150,7 +176,8 @@ impl State {
 
     pub(super) fn holders_of(&self, key: impl ErasureKey) -> impl Iterator<Item = SiteId> {
         let attested = self.erasures.emptied_sites(key);
-        attested.chain(self.erasures.waiting_for(key))
+        let waiting = self.erasures.waiting_for(key);
+        attested.chain(waiting.filter(move |&site| !self.had_stored_nothing(key.pseudonym(), site)))
     }
 
     /// What sites keep of the complete identifiers of these persons. Identifiers that earlier requests
@@ -168,6 +195,7 @@ impl State {
             let (pseudonym, status) = (erased.pseudonym, reporter.unmarked_status(erased));
             // The details come first, so that whoever has a completion has them too.
             subjects.extend(self.addendum_details(pseudonym).map(Subject::Detail));
+            subjects.extend(self.claims_of_nothing(erased));
             let (Some(completed_ms), Some(purged_ms), Some(fenced_ms), Some(outcome)) = (
                 status.completed_ms,
                 status.purged_ms,
@@ -278,7 +306,9 @@ impl State {
                     self.late_for_returned_purge(erasure),
                 ];
                 for (identifier, site) in late.concat() {
-                    self.open_addendum(now, erasure, site, identifier);
+                    if self.holders_of(identifier).contains(&site) {
+                        self.open_addendum(now, erasure, site, identifier);
+                    }
                 }
                 continue;
             }

@@ -31,13 +31,20 @@ pub(super) struct EarlierCompletions {
     pub(super) purges: Map<(Pseudonym, SiteId), ()>,
     /// See [`CompletionDetail::Member`](tamsin_protocol::CompletionDetail::Member).
     pub(super) members: Map<(PersonMark, Pseudonym), ()>,
+    /// See [`CompletionDetail::StoredNothing`](tamsin_protocol::CompletionDetail::StoredNothing).
+    pub(super) stored_nothing: Map<(Pseudonym, SiteId), ()>,
+    /// See [`CompletionDetail::OnlyEnrolled`](tamsin_protocol::CompletionDetail::OnlyEnrolled).
+    pub(super) only_enrolled: Map<(Pseudonym, SiteId), ()>,
+    /// See [`CompletionDetail::Unwritten`](tamsin_protocol::CompletionDetail::Unwritten). Each has the epoch in
+    /// which it was said.
+    pub(super) unwritten: Map<(Pseudonym, SiteId), u32>,
     /// The erasures that an earlier release listed apart from the rest of their call.
     pub(super) listed_apart: Vector<Pseudonym>,
     /// The open erasures whose purges this halt has taken back. Their holders are checked at its end.
     pub(super) unchecked_purges: Vector<Pseudonym>,
 }
 
-tables!(EarlierCompletions: times, accounts, unsure, purges, members);
+tables!(EarlierCompletions: times, accounts, unsure, purges, members, stored_nothing, only_enrolled, unwritten);
 
 impl EarlierCompletions {
     /// The unsure sites of a lost completion, as far as the entries `through` a log index show them.

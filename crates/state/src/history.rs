@@ -87,8 +87,7 @@ impl State {
             // The holders come first, so that whoever has the time of a purge has them too.
             subjects.extend(self.purge_subjects(erased));
             subjects.push(self.kept_subject(erased, &mut reporter));
-            let is_held = self.was_ever_held(erased);
-            subjects.extend(is_held.then_some(Subject::Held(request.pseudonym)));
+            subjects.extend(self.holding_subjects(erased));
             subjects.extend(self.given_back_of(request.pseudonym));
             reach.requests += 1;
         }

@@ -378,6 +378,7 @@ impl State {
             Event::UnexplainedNumbers { .. } | Event::Unsearched => {}
             Event::Join(incarnation) => {
                 self.incarnations.insert(*incarnation);
+                self.member_mut(incarnation.site).last_run = Some(incarnation.run);
             }
             Event::Starts(starts) => starts.iter().for_each(|&start| self.note_start(start)),
             Event::Lapse(incarnation) => _ = self.incarnations.remove(incarnation),
@@ -471,10 +472,7 @@ impl State {
                 self.erasures.fence(log_index, *watermark);
                 self.fence_set_aside(log_index, *watermark);
             }
-            Event::Attest { site, attestation } => {
-                self.erasures.attest(log_index, *site, attestation);
-                self.settle_addenda(now, attestation.pseudonyms());
-            }
+            Event::Attest { site, attestation } => self.attest(now, *site, attestation),
             Event::Reconfigure { site, change } => self.reconfigure(*site, change),
             Event::Admit(admission) => _ = self.record(&Record::Admission(admission.clone())),
             Event::Enact(ballot) => self.enact(log_index, ballot),
@@ -597,12 +595,14 @@ impl State {
             if let Remark::Unsourced { until } = remark.remark {
                 self.last_position = self.last_position.join(until);
             }
-            if matches!(remark.remark, Remark::Repeated { .. } | Remark::Local(_))
-                && self.vocabulary >= Vocabulary::SECOND
+            if matches!(
+                remark.remark,
+                Remark::Repeated { .. } | Remark::Local(_) | Remark::Enrolled
+            ) && self.vocabulary >= Vocabulary::SECOND
             {
                 self.reconsider(&remark.ends);
             }
-            if let Remark::Repeated { .. } = remark.remark {
+            if let Remark::Repeated { .. } | Remark::Enrolled = remark.remark {
                 let pair = self.links.pair(remark.ends);
                 pair.lists_in_drafts()
                     .for_each(|link| self.file_draft(&pair, link));

@@ -40,6 +40,8 @@ pub struct Member {
     pub(super) deposits: Timeline<bool>,
     /// Its acceptance of the latest epoch that it has recovered into.
     pub endorsement: Option<Endorsement>,
+    /// The run of its process that joined last.
+    pub last_run: Option<u64>,
 }
 
 tables!(Member: roster, contributions, deposits);

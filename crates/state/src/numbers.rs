@@ -14,8 +14,8 @@ use std::rc::Rc;
 use itertools::{Itertools, iproduct};
 use tamsin_protocol::Relation::{Former, Merged, Number};
 use tamsin_protocol::{
-    CARRIERS_MAX, Evidence, LinkState, PERSON_IDENTIFIERS_MAX, PatientLink, Pseudonym, SiteId,
-    Traits, WaitingLink,
+    CARRIERS_MAX, Evidence, LinkState, PERSON_IDENTIFIERS_MAX, PatientLink, Pseudonym, Remark,
+    SiteId, Traits, WaitingLink,
 };
 
 use super::stated::Person;
@@ -392,6 +392,7 @@ impl Identities<'_> {
         };
         let is_stated = |other| !self.is_erased(other) && self.is_stated(&self.pair(number, other));
         self.holders(number).next().is_none()
+            && !pair.remarks().contains(&Remark::Enrolled)
             && pair.lists().all(is_mere_number)
             && self.graph.numbers_of(number).next().is_none()
             && !self.state.inferred.was_draft(ends(erased, number))

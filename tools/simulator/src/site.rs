@@ -458,6 +458,7 @@ impl SiteProcess {
                 disk.recovery_log.memory.configuration = Some(configuration)
             }
             Output::RememberLosses(losses) => disk.recovery_log.memory.losses = losses,
+            Output::WitnessUnwritten(it) => disk.recovery_log.memory.unwritten = it,
             Output::ForgetAddedLogs(_) => disk.recovery_log.memory.added = Default::default(),
             Output::RememberCheckedTrail(_) | Output::ReadTrail { .. } => {
                 unreachable!("simulated sites have no audit trail")

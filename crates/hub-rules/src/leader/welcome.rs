@@ -77,6 +77,8 @@ impl LeaderState {
             roster,
             omitted,
             set_aside: state.set_aside_at(site),
+            stored_nothing: state.owed_claims_of_nothing(site),
+            last_run: state.member(site).and_then(|member| member.last_run),
             quotas_used_up: self.quotas.used_up(site),
             reprieves: reprieves.collect(),
             endorsement: endorsement

@@ -9,7 +9,7 @@ use crate::script::*;
 
 pub const SECRET: [u8; 32] = [0; 32];
 
-struct WithThePatient;
+pub struct WithThePatient;
 
 impl Disk for WithThePatient {
     fn holdings(&self) -> Vec<(Pseudonym, Holding)> {

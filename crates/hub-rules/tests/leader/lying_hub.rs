@@ -79,6 +79,8 @@ fn welcome(script: &Script, shown: Configuration) -> Welcome {
         configuration: Some(signed(shown)),
         last_erasure: 0,
         set_aside: Vec::new(),
+        stored_nothing: Vec::new(),
+        last_run: None,
         quotas_used_up: Vec::new(),
         reprieves: Vec::new(),
         roster: Vec::new(),

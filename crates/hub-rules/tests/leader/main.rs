@@ -70,4 +70,5 @@ mod trail_checks;
 mod unreported_losses;
 mod unsearched;
 mod unsourced_links;
+mod unwritten;
 mod vocabulary;

@@ -86,7 +86,9 @@ impl History {
             let was_held = status != RosterStatus::Held(None) || stored.contains(&pseudonym);
             (was_held && !pseudonym.is_stay()).then_some(pseudonym)
         };
-        let mut notes = core.enrol(welcome.roster.iter().filter_map(was_held));
+        let held = welcome.roster.iter().filter_map(was_held);
+        let held = Vec::from_iter(held.filter(|&id| !core.has_never_stored(id)));
+        let mut notes = core.enrol(held.into_iter());
         if has_unknown_loss {
             core.memory.recall(Note::UnknownLoss(true));
             notes.push(Note::UnknownLoss(true));
@@ -117,6 +119,7 @@ impl History {
         let has_loss = is_news && receipts.iter().any(is_forgotten_run);
         if has_loss {
             core.set_unknown_loss(true);
+            core.forget_unwritten();
         }
         core.save_receipts(receipts);
         has_loss

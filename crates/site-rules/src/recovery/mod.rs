@@ -42,6 +42,7 @@ pub(super) struct Recovery {
     excused: Option<Vec<SiteId>>,
     patients: Vec<Pseudonym>,
     seals: Vec<(Pseudonym, Seal)>,
+    unwritten: Vec<Pseudonym>,
     step: Step,
     /// The newest client request that this session has looked at.
     requests_sent: CallId,
@@ -78,6 +79,10 @@ impl Recovery {
                 .filter(|excused| halted && !excused.is_empty() && !core.is_removed()),
             patients: strays,
             seals,
+            unwritten: match welcome.vouched || core.is_removed() {
+                true => Vec::new(),
+                false => core.never_stored(),
+            },
             step: Step::Requests(restoring),
             requests_sent: 0,
         }
@@ -214,6 +219,9 @@ impl Recovery {
             }
         } else if !self.seals.is_empty() {
             Call::RestoreSeals(take_some(&mut self.seals))
+        } else if !self.unwritten.is_empty() {
+            self.unwritten.retain(|&id| core.has_never_stored(id));
+            Call::NoteUnwritten(take_some(&mut self.unwritten))
         } else if let Some(endorsement) = self.endorsement.take() {
             Call::Endorse(endorsement)
         } else if must_check_trail(core) {

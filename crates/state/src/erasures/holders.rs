@@ -131,7 +131,13 @@ impl Erasures {
         self.pending.entry(site).or_default().last = log_index;
     }
 
-    pub(crate) fn attest(&mut self, log_index: LogIndex, site: SiteId, attestation: &Attestation) {
+    pub(crate) fn attest(
+        &mut self,
+        log_index: LogIndex,
+        site: SiteId,
+        attestation: &Attestation,
+        has_said_so_before: impl Fn(Pseudonym) -> bool,
+    ) {
         let (mut purged, mut attested) = (Vec::new(), Vec::new());
         let no_work = Work::nothing_stored();
         let claims = attestation.purges.iter().flat_map(|purge| {
@@ -150,7 +156,10 @@ impl Erasures {
                 }
                 Claim::Retrained => {
                     // A site that has confirmed records has held them, whatever it says now.
-                    if has_stored_nothing && self.holders.get((pseudonym, site)) == Some(None) {
+                    if has_stored_nothing
+                        && (self.holders.get((pseudonym, site)))
+                            .map_or_else(|| has_said_so_before(pseudonym), |seal| seal.is_none())
+                    {
                         self.nothing_stored.insert((index as u32, site), ());
                     }
                     self.debtors.remove((index as u32, site));
@@ -210,6 +219,30 @@ impl Erasures {
             let sites = by_site(&self.attestations, index).map(|(site, _)| site);
             sites.filter(move |&site| self.nothing_stored.get((index, site)).is_none())
         })
+    }
+
+    /// The others of them.
+    pub(crate) fn sites_with_nothing(&self, key: impl ErasureKey) -> impl Iterator<Item = SiteId> {
+        let claims = key
+            .index_in(self)
+            .into_iter()
+            .flat_map(|index| by_site(&self.nothing_stored, index));
+        claims.map(|(site, ())| site)
+    }
+
+    /// Whether `site`, which has yet to attest, has confirmed records of `pseudonym`. Nothing if the ledger
+    /// keeps no confirmations of it, as of a stay or of a patient who came back on the roster after the erasure.
+    pub(crate) fn has_confirmed(&self, site: SiteId, pseudonym: Pseudonym) -> Option<bool> {
+        self.holders
+            .get((pseudonym, site))
+            .map(|seal| seal.is_some())
+    }
+
+    /// The erasures whose persons have one of these identifiers.
+    pub(crate) fn erasures_with(&self, identifiers: &[Pseudonym]) -> Vec<Pseudonym> {
+        let indexes = identifiers.iter().filter_map(|&id| self.assigned_index(id));
+        let erasures = self.persons.dependents(indexes);
+        erasures.iter().map(|&index| self.all.at(index).0).collect()
     }
 
     /// The sites that have enrolled `key` and not attested their retraining.
@@ -338,7 +371,7 @@ mod tests {
         }
         erasures.assign(2);
         for &patient in &patients {
-            erasures.attest(3, site, &retrained(patient));
+            erasures.attest(3, site, &retrained(patient), |_| false);
         }
         let first = (Pseudonym::default(), site);
         assert_eq!(erasures.holders.starting_at(first).count(), 4);
@@ -358,7 +391,7 @@ mod tests {
             erasures.accept(2, site, ErasureRequest::new(patient, 0), false);
         }
         erasures.assign(2);
-        erasures.attest(3, site, &retrained(patients[0]));
+        erasures.attest(3, site, &retrained(patients[0]), |_| false);
         let digests = erasures.roster_digests(site);
         let first = (Pseudonym::default(), site);
         for rows in [3, 2, 2, 2] {
@@ -376,7 +409,7 @@ mod tests {
             assert_eq!(erasures.roster_digests(site), digests);
             erasures.sweep(1);
         }
-        erasures.attest(4, site, &retrained(patients[1]));
+        erasures.attest(4, site, &retrained(patients[1]), |_| false);
         assert_eq!(erasures.holders.starting_at(first).count(), 1);
     }
 

@@ -96,6 +96,7 @@ impl State {
             deposited: Default::default(),
             deposits: List::default(),
             endorsement: None,
+            last_run: None,
         });
         SiteId(self.members.len() as u16)
     }

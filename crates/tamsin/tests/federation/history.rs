@@ -151,6 +151,8 @@ impl Liar {
             configuration: Some(configuration),
             last_erasure: 0,
             set_aside: Vec::new(),
+            stored_nothing: Vec::new(),
+            last_run: None,
             quotas_used_up: Vec::new(),
             reprieves: Vec::new(),
             roster: Vec::new(),
