@@ -26,8 +26,13 @@ A site also believes its own score alone. It still takes no one other hospital's
 
 So 0.35 is within half a point of the best. An erasure that takes the weight from 0.5 to 0.35 costs that much, where it cost ten.
 
-**Our first threshold was too lax.** It asked that a hospital's gain at a share of 0.1, less 2.5 errors, exceed the allowance for a small base, which is 0.4 at 260,000 records. In the first run of the test with weak members, a site then refused, for 1.4 points. We did not capture its scores, but a chance proof at a weight of 0.35 fits that figure.
-Now the lower end must also exceed a point. Members that had found `pair` had 2.7 to 7.1, and none of twelve real hospitals had more than zero.
+A hospital proves a gain if that at a share of 0.1, less 2.5 errors, exceeds both a point and the allowance for a small base. Members that had found `pair` had 2.7 to 7.1, and none of twelve real hospitals had more than zero.
+
+## A refusal by chance
+
+In its first run under the new rule, the test with weak members met a refusal, for 1.4 points. We blamed a chance proof, and added the bound of a point above. That guess was wrong.
+Sixteen seeds of two hospitals without a sign, under the *old* rule, had no chance proof. But one put a storm's cost at 1.46, where the other fifteen had 0.1 to 0.5. The smaller hospital's score lay 2.3 errors above zero, and the rule counted that one fluke three times: in the mean, as error, and as a true difference between hospitals.
+Now disagreement widens the interval only if some score stands out by three errors, as every member did that had clearly found a sign. Scores of under ten septic patients are doubted as before. A unit test has that seed's score.
 
 ## A wrong answer that we met on the way
 

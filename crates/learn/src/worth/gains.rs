@@ -11,6 +11,9 @@ const SEPTIC_PATIENTS_MIN: u64 = 10;
 /// The true gain lies below the estimate plus this many standard errors 19 times in 20.
 const ERRORS_TO_THE_END: f64 = 1.645;
 
+/// A gain stands out if it exceeds so many points, and so many of its standard errors.
+const STANDING_OUT: (f64, f64) = (0.5, 3.0);
+
 /// Among so many hospitals, no one score can cause a refusal.
 pub(super) const MANY_HOSPITALS: usize = 10;
 
@@ -71,13 +74,26 @@ impl Gains {
                 let squares = weights().zip(values).map(|(w, it)| weigh(w) * it * it);
                 squares.sum()
             };
+            let is_large = |place: usize| scores[place].septic_patients >= SEPTIC_PATIENTS_MIN;
+            // Scores also disagree by chance. That is no reason to refuse, unless one of them stands out.
+            let stands_out =
+                |place: usize| gains[place] > STANDING_OUT.0.max(STANDING_OUT.1 * errors[place]);
+            let truly_differ = purpose == Purpose::Weight || (0..scores.len()).any(stands_out);
             // A score of a few septic patients understates its error, but then the scores disagree.
-            let variance = squares(&errors, |w| w * w).max(squares(&deviations, |w| w * w));
+            let doubt = |place| {
+                if truly_differ || !is_large(place) {
+                    deviations[place]
+                } else {
+                    errors[place]
+                }
+            };
+            let doubts = Vec::from_iter((0..scores.len()).map(doubt));
+            let variance = squares(&errors, |w| w * w).max(squares(&doubts, |w| w * w));
             // For the same reason, only the larger scores show how far the hospitals truly differ.
             let excess = |place: usize| deviations[place].powi(2) - errors[place].powi(2);
             let large = weights()
                 .enumerate()
-                .filter(|&(place, _)| scores[place].septic_patients >= SEPTIC_PATIENTS_MIN);
+                .filter(|&(place, _)| truly_differ && is_large(place));
             let spread: f64 = large.map(|(place, w)| w * excess(place)).sum();
             Gain {
                 mean: gain,

@@ -276,3 +276,20 @@ fn members_in_several_shards_are_judged_at_the_share_that_they_have_since_they_e
     assert_eq!(worth, Worth::of(&all, Blending::MLP, true));
     assert!(!worth.allows_answers());
 }
+
+#[test]
+fn a_small_hospitals_lucky_score_causes_no_refusal_and_a_certain_one_does() {
+    let answers_with = |errors| {
+        let mut two = without_last(hospitals(2, Some(WEAK)), 2);
+        two[1].records = 114_688;
+        two[1].score = Some(Score {
+            records: 114_688,
+            septic_patients: 20,
+            gains: [7, 16, 28, 36, 44, 48, 47, 45],
+            errors,
+        });
+        answers(&two)
+    };
+    assert!(answers_with([3, 7, 13, 18, 24, 33, 37, 39]));
+    assert!(!answers_with([1, 3, 6, 9, 12, 16, 18, 19]));
+}
