@@ -1,4 +1,4 @@
-//! The leader's timers for the [reprieves](tamsin_protocol::reprieve).
+//! The leader's timers for the [reprieves](tamsin_protocol::Reprieve).
 //!
 //! The time limit rests on one rule: while a slot is not clean of a reprieve, no lease is granted
 //! that reaches past its limit. All else here only sees to it that the slot is clean in good time, so

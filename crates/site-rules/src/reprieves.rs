@@ -1,4 +1,4 @@
-//! The site's [reprieves](tamsin_protocol::reprieve), as the leader of this session has told them.
+//! The site's [reprieves](tamsin_protocol::Reprieve), as the leader of this session has told them.
 
 use std::collections::{BTreeMap, BTreeSet};
 

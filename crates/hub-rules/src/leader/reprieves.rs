@@ -1,4 +1,4 @@
-//! Tells the holders when their [reprieves](tamsin_protocol::reprieve) begin and end.
+//! Tells the holders when their [reprieves](tamsin_protocol::Reprieve) begin and end.
 
 use tamsin_protocol::{Millis, Reprieve, SiteId, ToSite};
 use tamsin_state::State;

@@ -1,4 +1,4 @@
-//! The erasures whose fences wait because the ledger [may have lost a lease](crate::lost_leases).
+//! The erasures whose fences wait because the ledger [may have lost a lease](crate::across::serving::lost_leases).
 
 use tamsin_protocol::LogIndex;
 

@@ -1,4 +1,4 @@
-//! The erasures whose [last steps](crate::last_steps) wait for more than their own holders.
+//! The erasures whose [last steps](crate::across::erasures::last_steps) wait for more than their own holders.
 
 use std::collections::BTreeSet;
 

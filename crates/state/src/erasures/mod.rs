@@ -8,9 +8,11 @@ mod fence_hold;
 mod fences;
 mod holders;
 mod holds;
+pub(crate) mod late_holdings;
 mod lists;
 mod located;
 mod members;
+mod persons;
 mod purges;
 mod read_ahead;
 mod roster_digests;
@@ -27,8 +29,9 @@ use serde::{Deserialize, Serialize};
 use tamsin_protocol::{Finding, LogIndex, Position, Pseudonym, Seal, SiteId, StaysDigest, Tag};
 use tamsin_tables::{Key, List, Map, Value, tables};
 
+use self::late_holdings::Addenda;
+use self::persons::ErasedPersons;
 pub use self::roster_digests::OwedListing;
-use super::persons::Persons;
 
 /// A range is asked for by the first digits of an id, which few erasures share.
 const WITHIN_MAX: usize = 100;
@@ -144,8 +147,8 @@ pub struct Erasures {
     /// Those of `open_by_age` that may not have been complete in a lost history. After a recovery,
     /// the others are nearly all, and counting the overdue must not go through them.
     aging: BTreeSet<Age>,
-    persons: Persons,
-    /// The position and index of each of [`Persons::unresolved`].
+    persons: ErasedPersons,
+    /// The position and index of each of [`ErasedPersons::unresolved`].
     unresolved_in_order: BTreeSet<(Position, usize)>,
     /// The [`Origin::erased_with`] of those that have one.
     causes: Map<u32, Pseudonym>,
@@ -183,7 +186,7 @@ pub struct Erasures {
     lacks_links_since: Option<LogIndex>,
     /// For each erasure that has holders and awaits a fence, how many slots stand in its way.
     tainted_slots: BTreeMap<usize, u16>,
-    /// For each erasure whose fence waits for charts to be [set aside](super::set_aside), for how
+    /// For each erasure whose fence waits for charts to be [set aside](crate::across::persons::set_aside), for how
     /// many orders to their holders it waits.
     fence_delays: BTreeMap<usize, u32>,
     /// While fences are held, the indexes of the erasures that would have been fenced.
@@ -201,7 +204,7 @@ pub struct Erasures {
     /// Whether any may be left for that. Entries that an earlier release wrote must complete what
     /// they did then, so this begins with the first [`Event::Assign`](tamsin_protocol::Event::Assign).
     pub(crate) judges_in_steps: bool,
-    /// Whether the [last steps](super::last_steps) are taken as an entry ends, and may be held.
+    /// Whether the [last steps](crate::across::erasures::last_steps) are taken as an entry ends, and may be held.
     pub(crate) has_holds: bool,
     /// Those that the entry being applied may have made purged or complete.
     due: Vec<usize>,
@@ -209,6 +212,8 @@ pub struct Erasures {
     held: BTreeMap<usize, Hold>,
     /// The erased identifiers near which the entry being applied may have ended a hold.
     news: Vec<Pseudonym>,
+    /// The work of holders that turned up after their erasures were purged.
+    pub(crate) addenda: Addenda,
 }
 
 tables!(

@@ -1,4 +1,4 @@
-//! The erasures' part in [reading ahead](crate::read_ahead).
+//! The erasures' part in [reading ahead](crate::across::read_ahead).
 
 use tamsin_protocol::{Pseudonym, RosterStatus, SiteId};
 

@@ -1,4 +1,4 @@
-//! The ledger's [digests](tamsin_protocol::roster_summary) of each site's roster.
+//! The ledger's [digests](tamsin_protocol::RosterSummary) of each site's roster.
 //!
 //! The stored digests count a patient as held for as long as the table of holders has the row, and as
 //! erased afterwards. A row goes only once the site has attested and the sweep has come by. So a storm

@@ -211,11 +211,11 @@ impl State {
 
     /// The links as an erasure finds them, once the leader has held back these `bridges`.
     pub(super) fn graph_without(&self, bridges: &BTreeSet<[Pseudonym; 2]>) -> Graph<'_> {
-        let mut graph = self.links.graph();
+        let mut graph = self.persons.links.graph();
         for &ends in bridges {
             let mut pair = graph.pair(ends);
             for held in pair.remarks_against_feeds() {
-                pair.note(self.started_at, held.remark);
+                pair.note(self.recovery.started_at(), held.remark);
             }
             graph.set(ends, pair);
         }
@@ -229,7 +229,7 @@ impl State {
         crossed: &BTreeSet<[Pseudonym; 2]>,
         has_unknown_holders: bool,
     ) -> Person {
-        let hospital = |site| self.governance.original(site);
+        let hospital = |site| self.federation.governance().original(site);
         let (mut identifiers, mut edges) = (BTreeMap::new(), BTreeMap::new());
         let mut systems = BTreeMap::new();
         for &id in reached {

@@ -1,6 +1,6 @@
 //! The identifiers around an erased person that nothing shows to be a stranger's.
 //!
-//! The [last steps](crate::last_steps) of an erasure wait for them: for the decision on those that are in
+//! The [last steps](crate::across::erasures::last_steps) of an erasure wait for them: for the decision on those that are in
 //! drafts, and for the holders of those that other requests have erased.
 
 use std::collections::BTreeSet;
@@ -9,7 +9,7 @@ use tamsin_protocol::{Pseudonym, Relation};
 
 use super::set_aside::NEIGHBOURS_MAX;
 use super::{Graph, State, ends};
-use crate::neighbours::Stated;
+use crate::identities::neighbours::Stated;
 
 pub(super) struct LikelyMatches {
     /// The erased ones, the person's own among them.
@@ -22,7 +22,7 @@ impl State {
     /// All that the status of `erased` names, whether or not it is a stranger's.
     pub(super) fn possible_matches(&self, erased: Pseudonym) -> LikelyMatches {
         let mut awaits_draft = false;
-        let erased = self.links.graph().search(erased, |_, to, _| {
+        let erased = self.persons.links.graph().search(erased, |_, to, _| {
             let is_erased = self.erasures.get(to).is_some();
             awaits_draft |= !is_erased;
             is_erased
@@ -121,7 +121,7 @@ impl State {
     }
 
     fn matched_across_one_draft(&self, erased: &BTreeSet<Pseudonym>) -> BTreeSet<Pseudonym> {
-        let graph = self.links.graph();
+        let graph = self.persons.links.graph();
         let around = BTreeSet::from_iter(erased.iter().flat_map(|&id| graph.neighbours(id)));
         let drafted = around.difference(erased).copied();
         let drafted = drafted.filter(|&id| !is_placeholder(&graph, id));

@@ -20,4 +20,5 @@ use effort::Effort;
 pub(super) use outlooks::Outlooks;
 pub(super) use upgrade::Inferred;
 
-use super::{Carrier, Graph, Pair, State, ends};
+use crate::persons::links::Carrier;
+use crate::{Graph, Pair, State, ends};

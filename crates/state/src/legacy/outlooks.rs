@@ -6,7 +6,7 @@ use std::rc::Rc;
 use tamsin_protocol::{Claim, Pseudonym};
 
 use super::{Effort, State};
-use crate::neighbours::Outlook;
+use crate::identities::neighbours::Outlook;
 
 /// Finds the holds of many erasures, and looks at each person only once.
 pub(crate) struct Outlooks<'a> {
@@ -33,15 +33,17 @@ impl<'a> Outlooks<'a> {
         if let Some(known) = self.outlooks.get(&erased) {
             return Some(Rc::clone(known));
         }
-        state.links.neighbours(erased).next()?;
+        state.persons.links.neighbours(erased).next()?;
         let person = state.erased_with(erased);
         let widest = self.widest_outlook(erased);
         let is_settled = !widest.awaits_draft && widest.reached == Some(Claim::Retrained);
-        let mut around = person.iter().flat_map(|&id| state.links.neighbours(id));
+        let mut around = person
+            .iter()
+            .flat_map(|&id| state.persons.links.neighbours(id));
         let outlook = if is_settled || around.all(|id| person.contains(&id)) {
             widest
         } else {
-            let likely = self.effort.search(&state.links.graph(), |graph| {
+            let likely = self.effort.search(&state.persons.links.graph(), |graph| {
                 state.likely_matches(graph, erased, &person, self.has_unsure_member)
             });
             likely.map_or(widest, |likely| {

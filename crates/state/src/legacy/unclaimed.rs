@@ -11,7 +11,9 @@ use super::{Carrier, Graph, Pair, State, ends};
 impl State {
     /// Those of `ids` under which a load is refused, since they may be erased for somebody else.
     pub fn unclaimed(&self, ids: &[Pseudonym]) -> Vec<Pseudonym> {
-        let (graph, is_erased) = (self.links.graph(), |id| self.erasures.get(id).is_some());
+        let (graph, is_erased) = (self.persons.links.graph(), |id| {
+            self.erasures.get(id).is_some()
+        });
         let is_unclaimed = |&id: &Pseudonym| {
             is_erased(id)
                 && !self.was_asked_for(&graph, id)

@@ -9,7 +9,9 @@ use tamsin_tables::{Map, tables};
 
 use super::State;
 use super::behind_drafts::BehindDrafts;
-use crate::{Hold, Identities, ends};
+use crate::ends;
+use crate::erasures::Hold;
+use crate::identities::stated::Identities;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Inferred {
@@ -80,7 +82,11 @@ impl State {
             self.inferred.drafts.insert(ends, ());
             self.reconsider(&ends);
         }
-        let set_aside = self.set_aside.identifiers.starting_at(Pseudonym::default());
+        let set_aside = self
+            .persons
+            .set_aside
+            .identifiers
+            .starting_at(Pseudonym::default());
         let set_aside = Vec::from_iter(set_aside.map(|(id, ())| id));
         self.reconsider(&set_aside);
         self.settle_set_aside(log_index);

@@ -10,7 +10,8 @@ use tamsin_protocol::Relation::Former;
 use tamsin_protocol::{Pseudonym, SiteId};
 
 use super::{Carriers, Search, contradict, is_merge, is_named};
-use crate::{Carrier, ends};
+use crate::ends;
+use crate::persons::links::Carrier;
 
 /// What some charts that belong together assert.
 #[derive(Default)]

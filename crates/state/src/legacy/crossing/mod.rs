@@ -601,7 +601,7 @@ impl<'a> Search<'a> {
         let word = all.find_map(|carrier| self.graph.get(carrier.ends()));
         word.is_some_and(|word| {
             let system = word.systems[usize::from(word.ends[1] == *number)];
-            self.state.systems.is_confirmed(system)
+            self.state.federation.systems().is_confirmed(system)
         })
     }
 

@@ -20,7 +20,7 @@ impl State {
     pub(crate) fn reconsider_by_inference(&mut self, identifiers: &[Pseudonym]) {
         self.note_changed(identifiers);
         let matters = |&id: &Pseudonym| self.concerns(id) || self.erasures.get(id).is_some();
-        if self.set_aside.has_begun && identifiers.iter().any(matters) {
+        if self.persons.set_aside.has_begun && identifiers.iter().any(matters) {
             let Inferred {
                 touched,
                 behind_drafts,
@@ -37,26 +37,27 @@ impl State {
 
     /// Whether a change to `id` may change what some draft would erase.
     fn concerns(&self, id: Pseudonym) -> bool {
-        self.set_aside.contains(id)
-            || self.set_aside.count > 0 && self.inferred.spared.get(id).is_some()
+        self.persons.set_aside.contains(id)
+            || self.persons.set_aside.count > 0 && self.inferred.spared.get(id).is_some()
     }
 
     fn note_changed(&mut self, identifiers: &[Pseudonym]) {
-        if self.set_aside.count > 0
+        if self.persons.set_aside.count > 0
             && self.vocabulary() >= Vocabulary::SECOND
-            && self.links.graph().has_charts()
+            && self.persons.links.graph().has_charts()
         {
-            self.set_aside.changed.extend(identifiers);
+            self.persons.set_aside.changed.extend(identifiers);
         }
     }
 
     /// What a draft would erase also depends on the other carriers of its numbers, on their links, and on
     /// who holds those numbers. So a change has every draft within two pairs of it judged again.
     fn touch_drafts_near_changes(&mut self) {
-        let mut near = std::mem::take(&mut self.set_aside.changed);
+        let mut near = std::mem::take(&mut self.persons.set_aside.changed);
         let mut frontier = Vec::from_iter(near.iter().copied());
         for _ in 0..2 {
-            let around = |id| Vec::from_iter(self.links.neighbours(id).take(NEIGHBOURS_MAX + 1));
+            let around =
+                |id| Vec::from_iter(self.persons.links.neighbours(id).take(NEIGHBOURS_MAX + 1));
             let next = frontier.into_iter().map(around);
             let next = next.filter(|ids| ids.len() <= NEIGHBOURS_MAX).flatten();
             frontier = next.filter(|&id| near.insert(id)).collect();
@@ -115,12 +116,12 @@ impl State {
                 self.note_behind_draft(effort, &BTreeSet::from([start]), &BTreeSet::new());
                 continue;
             }
-            let (group, erased) = self.waiting_with(&self.links.graph(), start);
+            let (group, erased) = self.waiting_with(&self.persons.links.graph(), start);
             erased.iter().for_each(|&id| self.erasures.note_news(id));
             let mut orders = BTreeSet::new();
             let (behind, reached) = self.note_behind_draft(effort, &group, &erased);
-            if self.reprieves.duration_ms() > 0 && !erased.is_empty() {
-                let causes = &mut self.set_aside.causes;
+            if self.serving.reprieves.duration_ms() > 0 && !erased.is_empty() {
+                let causes = &mut self.persons.set_aside.causes;
                 causes.push((reached.as_ref().unwrap_or(&group) | &behind, erased.clone()));
             }
             for pseudonym in behind {
@@ -155,7 +156,11 @@ impl State {
         group: &BTreeSet<Pseudonym>,
         erased: &BTreeSet<Pseudonym>,
     ) -> (BTreeSet<Pseudonym>, Option<BTreeSet<Pseudonym>>) {
-        let search = || effort.search(&self.links.graph(), |graph| self.behind_draft(graph, group));
+        let search = || {
+            effort.search(&self.persons.links.graph(), |graph| {
+                self.behind_draft(graph, group)
+            })
+        };
         let may_postpone = effort.is_low() && self.vocabulary() >= Vocabulary::SECOND;
         let found = (!erased.is_empty()).then(search);
         // This comes second, or the effort that it takes could have the draft postponed in every entry.

@@ -71,7 +71,7 @@ impl State {
         }
         let premises = Premises {
             lacks_a_member: self.lacks_a_member(),
-            declarations: self.systems.count(),
+            declarations: self.federation.systems().count(),
         };
         let before = self.inferred.postponed.premises.replace(premises);
         if before == Some(premises) || premises.lacks_a_member {

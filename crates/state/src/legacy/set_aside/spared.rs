@@ -24,7 +24,7 @@ impl State {
             return Ok(None);
         }
         let is_erased = |id| self.erasures.get(id).is_some();
-        let stops = effort.search(&self.links.graph(), |graph| {
+        let stops = effort.search(&self.persons.links.graph(), |graph| {
             let waiting = group
                 .iter()
                 .filter(|&&id| graph.neighbours(id).any(is_erased));

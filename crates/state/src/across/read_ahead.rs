@@ -1,0 +1,54 @@
+//! Reads from the database, side by side, the rows that a large step is about to need.
+//!
+//! Patients are scattered over the tables that are ordered by pseudonym, so each costs a read of its
+//! own. Nothing here changes an answer, and it does nothing while a table fits in memory.
+
+use tamsin_protocol::{Event, Identifier, Pseudonym};
+
+use crate::{State, ends};
+
+impl State {
+    /// Reads ahead whether these identifiers are erased, and what they are linked to.
+    pub fn read_ahead(&self, identifiers: impl Iterator<Item = Pseudonym> + Clone) {
+        self.erasures.read_indexes_ahead(identifiers.clone());
+        self.persons.links.read_identifiers_ahead(identifiers);
+    }
+
+    /// The same for the identifiers of `lists` that are to be linked, and for their first pairs.
+    pub fn read_lists_ahead(&self, lists: &[Vec<Identifier>]) {
+        self.read_ahead(lists.iter().flatten().map(|end| end.pseudonym));
+        let pairs = lists.iter().filter_map(|list| list.first_chunk());
+        self.persons
+            .links
+            .read_pairs_ahead(pairs.map(|[one, other]| ends(one.pseudonym, other.pseudonym)));
+    }
+
+    pub(crate) fn read_ahead_for(&self, event: &Event) {
+        match event {
+            Event::Enrol {
+                site, pseudonyms, ..
+            } => {
+                self.erasures.read_indexes_ahead(pseudonyms.iter().copied());
+                self.erasures
+                    .read_holdings_ahead(*site, pseudonyms.iter().copied());
+            }
+            Event::Confirm { site, seals } => {
+                let pseudonyms = seals.iter().map(|&(pseudonym, _)| pseudonym);
+                self.erasures.read_holdings_ahead(*site, pseudonyms);
+            }
+            Event::Erase { requests, .. } => {
+                let pseudonyms = requests.iter().map(|request| request.pseudonym);
+                self.read_ahead(pseudonyms.clone());
+                self.erasures.read_holders_ahead(pseudonyms);
+            }
+            Event::Link(links) => {
+                self.erasures
+                    .read_indexes_ahead(links.iter().flat_map(|link| link.ends));
+                self.persons
+                    .links
+                    .read_pairs_ahead(links.iter().map(|link| link.ends));
+            }
+            _ => {}
+        }
+    }
+}

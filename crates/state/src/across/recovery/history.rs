@@ -1,0 +1,111 @@
+//! The ledger's requests, links and completions, a bounded stretch at a time.
+
+use itertools::Itertools;
+use tamsin_protocol::{Bookmark, Pseudonym, Reach, Subject};
+
+use crate::State;
+use crate::across::erasures::reports::Reporter;
+use crate::persons::links::Change;
+
+/// A stretch has about this many subjects, which take about 200 kB once they are sealed. A request
+/// usually brings two.
+const PAGE_SUBJECTS: usize = 16_384;
+/// A link takes four times the room, and a completion or a patient of a roster twice.
+const PAGE_LINKS: usize = PAGE_SUBJECTS / 4;
+const PAGE_COMPLETIONS: usize = PAGE_SUBJECTS / 2;
+const PAGE_PATIENTS: usize = PAGE_SUBJECTS / 2;
+
+impl State {
+    /// The end of the history.
+    pub fn reach(&self) -> Reach {
+        let (requests, completions) = self.erasures.changes_counted();
+        let (in_rosters, _) = self.rosters_around(usize::MAX);
+        Reach {
+            links: self.persons.links.changes_counted(),
+            requests: requests + in_rosters,
+            completions,
+        }
+    }
+
+    /// Whether `bookmark` is a place in this history.
+    pub fn has_bookmark(&self, bookmark: &Bookmark) -> bool {
+        self.contains(&bookmark.head) && self.reach().covers(bookmark.reach)
+    }
+
+    /// The keepers need new copies of these requests, with all that sites have given back about them.
+    /// A ledger that never had keepers counts nothing, so earlier releases' bookmarks keep their meaning.
+    pub(crate) fn note_given_back(&mut self, pseudonyms: impl Iterator<Item = Pseudonym>) {
+        for pseudonym in pseudonyms.dedup() {
+            self.erasures.note_news(pseudonym);
+            if self.recovery.guards.named_at > 0 {
+                self.erasures.note_change(pseudonym);
+            }
+        }
+    }
+
+    /// What changed after `reach`, as it stands now, and how far that goes. Links come first and
+    /// completions last, so that whoever has a request also has the links that it followed.
+    pub fn page_after(&self, mut reach: Reach) -> (Vec<Subject>, Reach) {
+        let mut subjects = Vec::new();
+        for change in self.persons.links.changed_after(reach.links) {
+            if subjects.len() >= PAGE_LINKS {
+                return (subjects, reach);
+            }
+            match change {
+                Change::Pair(ends) => {
+                    subjects.extend(self.dates_of(ends));
+                    subjects.extend(self.persons.links.subjects(ends));
+                }
+                Change::Row { request, row } => {
+                    subjects.extend(self.persons.long_requests.copies_of(request, row))
+                }
+                Change::RowsEnded(request) => subjects.push(Subject::RowsEnded(request)),
+            }
+            reach.links += 1;
+        }
+
+        // A roster shares no stretch with requests, since a hub of an earlier release could open neither.
+        let (in_rosters, next_roster) = self.rosters_around(reach.requests);
+        let end = next_roster.map_or(usize::MAX, |roster| roster.places.start);
+        if let Some(roster) = next_roster.filter(|_| end <= reach.requests) {
+            let rest = self.roster_subjects(roster, reach.requests);
+            let part = rest.take(PAGE_PATIENTS).collect_vec();
+            reach.requests += part.len();
+            subjects.extend(part);
+            return (subjects, reach);
+        }
+
+        let mut reporter = Reporter::new(self);
+        let changed = self.erasures.changed_after(reach.requests - in_rosters);
+        for erased in changed.take(end - reach.requests) {
+            let request = self.erasures.request_at(erased);
+            // A request stays on one page with the identifiers that it took along.
+            let limit = PAGE_SUBJECTS * if request.asked { 1 } else { 2 };
+            if subjects.len() >= limit {
+                return (subjects, reach);
+            }
+            // The holders come first, so that whoever has the time of a purge has them too.
+            subjects.extend(self.purge_subjects(erased));
+            subjects.push(self.kept_subject(erased, &mut reporter));
+            subjects.extend(self.holding_subjects(erased));
+            subjects.extend(self.given_back_of(request.pseudonym));
+            reach.requests += 1;
+        }
+        if next_roster.is_some() {
+            return (subjects, reach);
+        }
+
+        let (mut completed, mut counted) = (Vec::new(), subjects.len());
+        for erased in self.erasures.completed_after(reach.completions) {
+            if counted >= PAGE_COMPLETIONS {
+                break;
+            }
+            // Each completion brings those of its whole person.
+            counted += self.erasures.members(erased).count();
+            completed.push(erased);
+            reach.completions += 1;
+        }
+        subjects.extend(self.completion_subjects(completed));
+        (subjects, reach)
+    }
+}
