@@ -41,6 +41,8 @@ If the hubs then go back to before the removal, their survey counts by six and m
 
 Without that receipt, a recovered ledger counts the removed hospital when it names its first keepers. If every receipt is lost, the recovery only needs more hospitals.
 
+At first a receipt counted only if it came before the keepers were named. In simulator seed 11504 it came later, so the handover went on counting hospitals that were gone, and erasures stayed `fenced` for good. A handover that is under way now drops them too.
+
 ## The steps of an open erasure
 
 **The problem.** Keepers had a copy of each request and each completion, but only a head for the steps in between. So an open erasure was fenced and purged again, with later times.

@@ -332,7 +332,7 @@ impl State {
             Event::SpokenFor(sites) => self.recovery.keepers_word.spoken_for.extend(sites),
             Event::CopyRoster { site } => self.copy_roster(*site),
             Event::RosterReturned { site } => self.trust_returned_roster(log_index, *site),
-            Event::RemovalsKept(sites) => self.recovery.guards.kept_removals.extend(sites),
+            Event::RemovalsKept(sites) => self.recovery.guards.note_kept_removals(sites),
             Event::Heard { site } => {
                 self.end_absence(*site);
                 self.erasures.hear(log_index, *site);

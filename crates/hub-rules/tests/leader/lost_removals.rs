@@ -67,3 +67,14 @@ fn a_removal_that_a_quorum_had_saved_counts_in_every_later_recovery() {
     assert!(confirms(&mut first));
     assert!(confirms(&mut recovered_by_three(&[], &first)));
 }
+
+#[test]
+fn a_receipt_for_a_removal_counts_although_the_keepers_were_named_before_it_came() {
+    let lost = with_removal(&[2, 3, 4, 5, 6]);
+    let mut script = recovered_by_three(&lost.entries, &lost);
+    assert!(!script.hub.state().keepers().is_empty());
+    assert!(!confirms(&mut script));
+    // In another history, a quorum has saved the same removal.
+    script.call(1, Call::RestoreRequests(with_removal(&[]).receipts(1)));
+    assert!(confirms(&mut script));
+}

@@ -79,6 +79,14 @@ pub(crate) struct KeepersWord {
 }
 
 impl Guards {
+    /// A handover of another history has covered these removals, so one that is under way need not count them.
+    pub(crate) fn note_kept_removals(&mut self, sites: &[SiteId]) {
+        self.kept_removals.extend(sites);
+        if let Some(former) = &mut self.former {
+            former.doubtfully_removed.retain(|it| !sites.contains(it));
+        }
+    }
+
     pub(crate) fn dismiss(&mut self) {
         (self.current, self.former) = (Guard::default(), None);
     }
