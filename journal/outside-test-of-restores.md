@@ -5,9 +5,9 @@ The first runs used a build from just before "Go on without a trail that has pas
 
 ## What was found
 
-Both finds need a restore of every node in which only an earlier release's trail is left of the time since the backup. Such a trail has no recovery log beside it. The first is a [known issue](../docs/known-issues.md), and a new backup after the upgrade ends the exposure.
+Both finds need a restore of every node in which only an earlier release's trail is left of the time since the backup. Such a trail has no recovery log beside it. Both are fixed, the first by [checking links and charts too](a-trail-without-its-log.md).
 
-**A merge that was undone comes back with no alarm, and a stranger is erased.** We saw it with backups that 58204880 had written, and [the script](../tests/known_bugs/ledger/earlier_trail_brings_back_an_undone_merge.py) shows it with the logs left out.
+**A merge that was undone comes back with no alarm, and a stranger is erased.** We saw it with backups that 58204880 had written, and a script, which is now [a test](../tests/test_unlogged_changes.py), showed it with the logs left out.
 **58204880 passes that script,** since it noted `links_lost` and made drafts. The changelog says that such links are no longer named, but the runbook asked for them again only if `tamsin recover` had listed lines. If only links or charts were lost, nothing halts.
 
 The fix would be to halt for a `linked` line beyond the ledger's last mark of that trail. But such a line is written before its call, and has too little to ask the ledger about. A mark that merely lags would then halt a sound federation. We did not force it.

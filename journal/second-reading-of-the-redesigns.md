@@ -77,8 +77,8 @@ It does not judge a trail without a log (226), long requests of links (105), mis
 Another reader, who wrote none of it, went through what the first had changed or not seen, up to d3b98b68. Judges were tried on the records of seeds 73101 and 73102, and tests on real processes.
 
 **One narrowed promise hid a fault.** Promise 112 had been reworded to fit a test in which a restore loses four acknowledged requests that the trail shows. That had been seen only for ids that nobody held.
-It also happens to a patient whom only another hospital holds: [she is in the model again](../tests/known_bugs/ledger/request_that_only_a_mirrors_trail_shows_is_lost.py), and `tamsin recover` says that the ledger is whole.
-Release 58204880 fails that script too, but promise 226 now forbids it. A hospital that held the patient itself does halt.
+It also happens to a patient whom only another hospital holds: [she is in the model again](../tests/known_bugs/fixed/request_that_only_a_mirrors_trail_shows_is_lost.py), and `tamsin recover` says that the ledger is whole.
+Release 58204880 fails that script too, but promise 226 now forbids it. A hospital that held the patient itself does halt. This is [now fixed](a-trail-without-its-log.md).
 
 | judge or test | verdict | what we did |
 |---|---|---|

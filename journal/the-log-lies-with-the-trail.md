@@ -52,7 +52,7 @@ Backups of earlier releases have a trail and no log. The trail no longer writes 
 ## What it costs
 
 - A trail's word cannot be verified, so any member can now halt the federation. The vouchers that we deleted covered only erasures, and only those of one release. One that is left out cannot halt the same leader again, and can be removed.
-- Without a log, the links and charts since the backup are lost without being named, and a confirmed erasure has new times for all but its acceptance.
+- Without a log, the links and charts since the backup were lost without being named, [until we fixed that](a-trail-without-its-log.md), and a confirmed erasure has new times for all but its acceptance.
 - Each restored site says `records_missing`, even if nothing was loaded since the backup. It cannot know.
 
 ## Tests that changed

@@ -492,7 +492,7 @@ def test_the_shell_backups_of_earlier_releases_restore_every_node(tmp_path, shel
             back_up_as_earlier_releases_did(net, shelf, node)
             shutil.rmtree(net.folder / node)
             said = tamsin("restore", net.folder / node, shelf)
-            assert ("repeat every link, chart and removal" in said) == (node in net.sites)
+            assert ("send links and charts again" in said) == (node in net.sites)
         for each in (net, twin):
             each.start().settle()
         for field in ("records", "records_missing", "model_version"):

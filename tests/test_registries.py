@@ -13,6 +13,7 @@ from browsing import press, region, shoot, sign_in, tile, token_of
 from federation import PATIENCE_SECONDS, TAMSIN, Federation, eventually
 from federation import tamsin as run
 from playwright.sync_api import Page, expect
+from test_restored_trails import await_halt, lost, recover
 
 import tamsin
 
@@ -205,19 +206,23 @@ def test_the_mirror_gives_back_the_requests_of_those_who_are_listed_and_of_those
     assert [(one["listed"], one["state"]) for one in site.registries()] == [(14, "taken")]
 
 
-def test_the_next_list_makes_the_requests_again_that_no_log_gives_back(
-    federation: Callable[..., Federation], tmp_path: Path
+@pytest.mark.parametrize("decision", ["confirm", "dismiss"])
+def test_requests_that_no_log_gives_back_wait_for_an_officer_or_for_the_next_list(
+    federation: Callable[..., Federation], tmp_path: Path, decision: str
 ) -> None:
     net = restored_with_a_mirror(federation, tmp_path)
     shutil.rmtree(net.folder / "mirror/office/recovery-log")
-    net.start()
-    run("recover", net.folder)
+    await_halt(net.start())
+    assert recover(net).returncode == 3
+    (line,) = lost(net)
+    assert line["count"] == 6 and recover(net, f"--{decision}", line["id"]).returncode == 0
     site = client(net)
-    assert are_erased(net, ids(0, 14)) == [True] * 10 + [False] * 4
-    # The first try finds the loss and gets 503, and the client sends the list again.
-    site.registry(NAME).send(ids(0, 14))
-    assert all(are_erased(net, ids(0, 14))) and site.status()["trouble"] is None
-    assert '"registry_requests_lost"' in net.call("site-1", "/v1/audit-trail/latest").text
+    assert are_erased(net, ids(0, 16)) == [True] * 10 + [decision == "confirm"] * 6
+    if decision == "dismiss":
+        # The first try finds the loss and gets 503, and the client sends the list again.
+        site.registry(NAME).send(ids(0, 14))
+        assert all(are_erased(net, ids(0, 14))) and "registry" not in (site.status()["trouble"] or "")
+        assert '"registry_requests_lost"' in net.call("site-1", "/v1/audit-trail/latest").text
 
 
 def test_at_a_terminal(federation: Callable[..., Federation], tmp_path: Path) -> None:

@@ -3,10 +3,13 @@
 //! The check only reads. If the ledger lacks a deed, the federation halts, and that site does not vouch
 //! until its officer has confirmed the deed.
 
+use std::collections::BTreeSet;
+
 use itertools::Itertools;
-use tamsin_protocol::trail_check::{Deed, TrailLine};
+use tamsin_protocol::trail_check::{Deed, Mention, SentChart, TrailLine};
 use tamsin_protocol::{
-    Author, ErasureRequest, Event, LinkState, Origin, PatientLink, Pseudonym, Reply, SiteId,
+    Author, ErasureRequest, Event, Evidence, LinkState, ListMark, Origin, PairRemark, PatientLink,
+    Pseudonym, Relation, Remark, Reply, SiteId,
 };
 use tamsin_state::ends;
 
@@ -38,6 +41,7 @@ impl EntryBuilder<'_> {
     ) -> Result<Reply, Reply> {
         let deeds = lines.iter().flat_map(|line| &line.deeds);
         self.state.read_ahead(deeds.filter_map(Deed::erased));
+        lines.retain(|line| !self.has_taken_charts(site, line));
         for line in &mut lines {
             let mut deeds = std::mem::take(&mut line.deeds);
             deeds.retain(|&deed| self.lacks(site, line, deed));
@@ -49,9 +53,15 @@ impl EntryBuilder<'_> {
         }
         // Until then another hospital may give back the very deeds, with their first times.
         let is_final = self.has_all_back(site);
-        for line in lines.iter().filter(|_| is_final) {
+        for line in lines
+            .iter_mut()
+            .filter(|it| is_final && it.confirmed_by.is_some())
+        {
             self.do_again(quotas, site, line)?;
+            // The ledger will never have counted this line, so the officer's word has to settle it.
+            (line.deeds).retain(|it| it.change().is_none() && !matches!(it, Deed::Parting(_)));
         }
+        lines.retain(|line| !line.deeds.is_empty());
         Ok(Reply::Lacks { lines, is_final })
     }
 
@@ -65,9 +75,12 @@ impl EntryBuilder<'_> {
     fn lacks(&self, site: SiteId, line: &TrailLine, deed: Deed) -> bool {
         let member = self.state.member(site).expect("only sites have sessions");
         let slack_us = if line.was_answered { 0 } else { ON_ITS_WAY_US };
-        // The first releases made no marks, and a ledger of theirs has lost nothing for want of one.
-        let has_marks = member.trail.last_id > 0 || self.state.is_halted();
-        let is_unmarked = has_marks && line.id.saturating_add(slack_us) > member.trail.last_id;
+        // A call goes out once its line is written, and so ahead of the mark and the deposit of that line.
+        let counted_to = member.trail.last_id.max(member.deposited.prefix.last_id);
+        let was_passed_over = line.passed_over_by.is_some_and(|id| id <= counted_to);
+        let is_uncounted = was_passed_over || line.id > counted_to;
+        let is_unmarked =
+            was_passed_over || line.id.saturating_add(slack_us) > member.trail.last_id;
         if !line.was_answered && !is_unmarked {
             return false;
         }
@@ -115,7 +128,110 @@ impl EntryBuilder<'_> {
                 }
             }
             Deed::Cancellation { .. } => !self.uncancelled(deed).is_empty(),
+            Deed::Chart(_) | Deed::Change(_) => is_uncounted,
+            Deed::Statement(named) => {
+                let is_link = |word: &PatientLink| word.holds() && !word.is_suggestion();
+                is_uncounted && (self.links.has_charts() || !self.has_word(line, named, is_link))
+            }
+            Deed::Parting(named) => {
+                let is_withdrawal = |word: &PatientLink| word.state == LinkState::Withdrawn;
+                is_uncounted && !self.has_word(line, named, is_withdrawal)
+            }
         }
+    }
+
+    /// Whether a chart of a line without lists has changed since. The ledger has then had that call, even if the
+    /// site stopped ahead of its mark. A recovery or a trail that was passed over allows no such conclusion.
+    fn has_taken_charts(&self, site: SiteId, line: &TrailLine) -> bool {
+        let has_changed = |deed: &Deed| {
+            let Deed::Statement(named) = deed else {
+                return false;
+            };
+            let said = self.said_by(&self.attempt(), sender(site, line, false), named.pseudonym);
+            said.values().any(|it| it.position.time_ms() >= line.at_ms)
+        };
+        let mark = self.state.member(site).map(|member| member.trail.last_id);
+        let is_sound = !self.state.is_halted() && self.state.knows_roster(site);
+        is_sound
+            && line.passed_over_by.is_none()
+            && mark < Some(line.id)
+            && line.deeds.iter().any(has_changed)
+    }
+
+    /// Whether the ledger has the word that `line` would have left on an identifier. Releases before
+    /// 58204880 answered ahead of the mark, so a sound ledger may not have counted their last line.
+    fn has_word(&self, line: &TrailLine, named: Mention, is_it: fn(&PatientLink) -> bool) -> bool {
+        // Older words may have joined the same identifiers into other lists.
+        let since_ms = match named.is_only_list {
+            true => 0,
+            false => line.at_ms.saturating_sub(ON_ITS_WAY_US as u64 / 1000),
+        };
+        let others = named.beside.into_iter().filter(|&it| it != named.pseudonym);
+        let mut pairs = others.map(|other| self.links.pair(ends(named.pseudonym, other)));
+        pairs.any(|pair| {
+            let mut words = pair.words().iter();
+            words.any(|word| is_it(word) && word.position.time_ms() >= since_ms)
+        })
+    }
+
+    /// Makes former ones of the numbers and merges of `chart`, unless they are sure to be those that were
+    /// `sent`. They then lead to drafts until its hospital sends the chart again.
+    fn doubt_chart(
+        &mut self,
+        quotas: &mut Quotas,
+        sender: Sender,
+        chart: Pseudonym,
+        sent: Option<SentChart>,
+    ) -> Outcome {
+        let mut attempt = self.attempt();
+        let mut said = self.said_by(&attempt, sender, chart);
+        said.retain(|_, evidence| evidence.relation != Relation::Former);
+        let Some(own) = said.get(&chart).filter(|_| !self.is_erased(chart)) else {
+            return Ok(());
+        };
+        let sent_s = sent.and_then(|sent| sent.updated_s);
+        let is_outdated = sent_s.is_some() && sent_s < own.updated_s;
+        let is_unchanged = sent.is_some_and(|sent| {
+            sent.identifiers == ListMark::hash_of(said.keys().copied())
+                && sent.traits == own.traits.digest()
+                // The line does not tell a merge from a number.
+                && said.values().all(|it| it.relation != Relation::Merged)
+        });
+        if is_outdated || is_unchanged {
+            return Ok(());
+        }
+        // The lost version will then count as news when it is sent again, and no earlier one will.
+        let updated_s = sent_s.map(|time| time.saturating_sub(1)).or(own.updated_s);
+        let position = self.next_position();
+        for (number, before) in said {
+            let mut evidence = Evidence { position, ..before };
+            match number == chart {
+                true => evidence.updated_s = updated_s,
+                false => evidence.relation = Relation::Former,
+            }
+            let (ends, remark) = (ends(chart, number), Remark::Evidence(evidence));
+            attempt.note(PairRemark { ends, remark });
+        }
+        self.commit_links(quotas, sender.author.site, attempt, Purpose::Erasure)
+    }
+
+    /// A withdrawal of each link that the ledger has between two identifiers of a line with unknown lists.
+    fn withdrawals_among(&self, line: &TrailLine) -> Vec<Deed> {
+        let parted = BTreeSet::from_iter(line.deeds.iter().filter_map(|deed| match deed {
+            Deed::Parting(named) => Some(named.pseudonym),
+            _ => None,
+        }));
+        let pairs = parted.iter().flat_map(|&one| {
+            let others = self.links.neighbours(one);
+            others.map(move |other| [one, other])
+        });
+        let pairs = pairs.filter(|[one, other]| one < other && parted.contains(other));
+        let links = pairs.filter_map(|ends| self.links.get(ends));
+        let links = links.filter(|link| !link.ends.iter().all(|&end| self.is_erased(end)));
+        Vec::from_iter(links.map(|link| Deed::Withdrawal {
+            ends: link.ends.map(|end| link.identifier(end)),
+            is_limited: false,
+        }))
     }
 
     /// The words that still stand, although this cancellation took them back.
@@ -130,12 +246,10 @@ impl EntryBuilder<'_> {
     }
 
     fn do_again(&mut self, quotas: &mut Quotas, site: SiteId, line: &TrailLine) -> Outcome {
-        if line.confirmed_by.is_none() {
-            return Ok(());
-        }
         let (mut requests, mut held) = (Vec::new(), Vec::new());
         let position = self.next_position();
-        for &deed in &line.deeds {
+        let withdrawals = self.withdrawals_among(line);
+        for &deed in line.deeds.iter().chain(&withdrawals) {
             match deed {
                 Deed::Erasure {
                     pseudonym,
@@ -170,6 +284,13 @@ impl EntryBuilder<'_> {
                     let (sender, links) = (sender(site, line, false), self.uncancelled(deed));
                     self.retract_again(quotas, sender, links, LinkState::Cancelled)?;
                 }
+                Deed::Chart(sent) => {
+                    self.doubt_chart(quotas, sender(site, line, false), sent.id, Some(sent))?
+                }
+                Deed::Statement(named) => {
+                    self.doubt_chart(quotas, sender(site, line, false), named.pseudonym, None)?
+                }
+                Deed::Parting(_) | Deed::Change(_) => {}
             }
         }
         self.erase_again(quotas, site, requests, held)

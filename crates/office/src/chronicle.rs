@@ -5,6 +5,7 @@
 //! again at any time, and a line that a crash or a restored disk has lost is simply written anew.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use tamsin_client::shapes::{Action, Event, Timestamp};
 use tamsin_protocol::trail::{TrailItem, TrailMark};
@@ -15,6 +16,7 @@ use tokio::sync::watch;
 
 use crate::replicas::{Urgency, is_original};
 use crate::taken::{KEPT_SMALL_ROWS, Name, name_of};
+use crate::writer::Task;
 use crate::{Office, Patients, lock};
 
 #[derive(Default)]
@@ -29,6 +31,8 @@ pub(crate) struct Chronicle {
     cases: Map<(Name, Pseudonym), u64>,
     asked_in_cases: u64,
     gaps: Vec<Event>,
+    /// The ids for which a gap says that the ledger had counted events which the trail then lacked.
+    counted_in_gaps: Vec<RangeInclusive<i64>>,
     /// The ids of the original events that the site started with, until they are checked.
     ids_at_start: Set<i64>,
     /// The id of the last event before this start that was written after a check. A loss before any later
@@ -63,6 +67,11 @@ impl Chronicle {
         asked.into_iter().map(|((_, id), _)| id).collect()
     }
 
+    /// Whether the ledger had counted the line with this id before the trail lost it.
+    pub(crate) fn is_in_gap(&self, id: i64) -> bool {
+        self.counted_in_gaps.iter().any(|ids| ids.contains(&id))
+    }
+
     pub(crate) fn replay(&mut self, id: i64, event: &Event) {
         self.ids_at_start.extend(is_original(event).then_some(id));
         if !event.precedes_check && id > self.last_checked_id && !self.is_running {
@@ -86,6 +95,10 @@ impl Chronicle {
     }
 
     fn apply(&mut self, event: &Event) {
+        if let (Action::Gap, Some(since), 1..) = (event.action, event.since, event.count) {
+            let last = (event.witnessed).map_or(event.at.0 as i64 * 1000, |mark| mark.last_id);
+            self.counted_in_gaps.push(since.0 as i64 * 1000..=last);
+        }
         match (event.action, &event.reference) {
             (Action::PatientsErased, _) => self.patients.extend(&event.pseudonyms),
             (
@@ -209,6 +222,11 @@ impl Office {
     pub fn check_for_gap(&self, witnessed: TrailMark) {
         // Held throughout, so that no list is approved between the check and the mark of its gap.
         let mut register = lock(&self.register);
+        // The ledger answers no such question before the check has passed.
+        if self.was_opened && !self.is_checked() {
+            let forget = Task::With(Box::new(|replicas| replicas.forget_unlogged()));
+            _ = self.tasks.send(forget);
+        }
         let gap = lock(&self.chronicle).find_gap(witnessed);
         if let Some(gap) = gap {
             tracing::error!(finding = gap.detail, "the audit trail may not be whole");

@@ -8,6 +8,7 @@ use tamsin_protocol::trail_check::{Deed, TrailLine};
 use tamsin_protocol::{Identifier, Position, Pseudonym, Tag};
 use tamsin_site_rules::{OpenedTrail, TrailPage, TrailScope};
 
+use crate::changes::{deeds_in, has_unknown_lists, leaves_words};
 use crate::database::Span;
 use crate::{Office, Patients, lock};
 
@@ -42,9 +43,9 @@ impl DeedReader {
             id: self.after,
             period_ms: 0..u64::MAX,
         };
-        let read = office.with_replicas(move |replicas| replicas.written_page(&span));
-        let page = match read.await {
-            Ok(page) => page,
+        let read = office.with_replicas(move |it| Ok((it.written_page(&span)?, it.unlogged()?)));
+        let (page, unlogged) = match read.await {
+            Ok(found) => found,
             Err(error) => return TrailPage::Unreadable(error.to_string()),
         };
         let Some(last_id) = page.last_id else {
@@ -53,20 +54,32 @@ impl DeedReader {
         self.after = last_id;
         let mut lines = Vec::new();
         for (id, event) in std::iter::zip(page.ids, &page.events) {
+            let notes = unlogged.iter().filter(|it| it.covers(id, !event.is_logged));
+            let is_unlogged = notes.clone().next().is_some();
+            let may_be_upgrade = notes.clone().all(|note| note.may_be_upgrade);
+            let passed_over_by = notes.filter_map(|note| note.passed_over_by).min();
+            let passed_over_by = passed_over_by.filter(|_| !lock(&office.chronicle).is_in_gap(id));
+            // A recovery log knows better what became of a line that was written ahead of its call.
+            let heeds_unanswered =
+                self.scope > TrailScope::Erasures && (is_unlogged || !event.is_logged);
             let line = |was_answered, deeds| TrailLine {
                 id,
                 at_ms: event.since.unwrap_or(event.at).0,
                 author: event.who.as_deref().map(&tag_of),
                 was_answered,
+                passed_over_by,
                 confirmed_by: None,
                 deeds,
             };
-            let erasures = self.erasures_in(office, event);
+            let erasures = Self::erasures_in(office, event, heeds_unanswered);
             lines.extend(erasures.map(|(was_answered, deeds)| line(was_answered, deeds)));
             if self.scope > TrailScope::Erasures {
+                if is_unlogged && (!may_be_upgrade || leaves_words(event.action)) {
+                    lines.extend(deeds_in(event).into_iter().map(|deeds| line(false, deeds)));
+                }
                 self.note_withdrawals(event, line);
                 let draft = event.draft.as_deref().and_then(&position_of);
-                self.note_cancellation(office, event, draft, line);
+                self.note_cancellation(event, heeds_unanswered, draft, line);
             }
         }
         TrailPage::Lines(lines)
@@ -76,14 +89,14 @@ impl DeedReader {
         let withdrawals = self.withdrawals.drain().flat_map(|(_, lines)| lines);
         let cancellations = self.cancellations.drain().map(|(_, line)| line);
         let parts = withdrawals.chain(cancellations).sorted_by_key(|it| it.id);
-        let lines = parts.coalesce(|mut line, next| match line.id == next.id {
-            true => {
-                line.deeds.extend(next.deeds);
-                Ok(line)
+        let mut lines = Vec::<TrailLine>::new();
+        for part in parts {
+            match lines.last_mut() {
+                Some(line) if line.id == part.id => line.deeds.extend(part.deeds),
+                _ => lines.push(part),
             }
-            false => Err((line, next)),
-        });
-        match lines.collect_vec() {
+        }
+        match lines {
             lines if lines.is_empty() => TrailPage::End {
                 earlier_lines: lock(&office.chronicle).opened.earlier_lines,
             },
@@ -91,18 +104,12 @@ impl DeedReader {
         }
     }
 
-    /// Whether a line that was written ahead of its call counts. A recovery log knows better what became of it.
-    /// The call of a line that this process has written is still waiting for the check to pass.
-    fn heeds_unanswered(&self, office: &Office, event: &Event) -> bool {
-        match self.scope {
-            TrailScope::Erasures => false,
-            TrailScope::Restored => !event.is_logged,
-            TrailScope::WithoutLog => !event.is_logged || event.at.0 < office.opened_at.0,
-        }
-    }
-
     /// Also says whether the ledger had answered for them.
-    fn erasures_in(&self, office: &Office, event: &Event) -> Option<(bool, Vec<Deed>)> {
+    fn erasures_in(
+        office: &Office,
+        event: &Event,
+        heeds_unanswered: bool,
+    ) -> Option<(bool, Vec<Deed>)> {
         let erasures = |ids: &[Pseudonym], was_named| {
             let erasure = |&pseudonym| Deed::Erasure {
                 pseudonym,
@@ -116,9 +123,7 @@ impl DeedReader {
                 Some((true, erasures(&event.pseudonyms, true)))
             }
             Action::LinkedIdentifiersErased => Some((true, erasures(&event.pseudonyms, false))),
-            Action::ErasureRequested | Action::DraftApproved
-                if self.heeds_unanswered(office, event) =>
-            {
+            Action::ErasureRequested | Action::DraftApproved if heeds_unanswered => {
                 let request = Request {
                     reference: event.reference.clone(),
                     requested_by: event.who.clone()?,
@@ -139,7 +144,7 @@ impl DeedReader {
                 (call.lists(&event.pseudonyms), call.is_limited)
             }
             // The first releases noted no answer and no lists, but fewer than four identifiers were in one.
-            (Action::Unlinked, None) if !event.is_logged && event.pseudonyms.len() < 4 => {
+            (Action::Unlinked, None) if !event.is_logged && !has_unknown_lists(event) => {
                 let system = Tag::default();
                 let ids = event.pseudonyms.iter();
                 let list = ids.map(|&pseudonym| Identifier { pseudonym, system });
@@ -165,8 +170,8 @@ impl DeedReader {
 
     fn note_cancellation(
         &mut self,
-        office: &Office,
         event: &Event,
+        heeds_unanswered: bool,
         draft: Option<Position>,
         line: impl Fn(bool, Vec<Deed>) -> TrailLine,
     ) {
@@ -174,7 +179,7 @@ impl DeedReader {
             return;
         };
         match (event.action, &event.link_call) {
-            (Action::DraftCancelled, Some(call)) if self.heeds_unanswered(office, event) => {
+            (Action::DraftCancelled, Some(call)) if heeds_unanswered => {
                 let cancellation = |&[one, other]: &[Identifier; 2]| Deed::Cancellation {
                     ends: [one.pseudonym, other.pseudonym],
                     draft,

@@ -7,6 +7,7 @@
 //! A site without a mirror has its second copy in the ledger, as `deposits`.
 
 pub mod backup;
+mod changes;
 mod chronicle;
 mod database;
 mod deeds;
@@ -29,6 +30,7 @@ mod taken;
 #[cfg(test)]
 mod tests;
 mod throttle;
+mod unlogged;
 mod writer;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -81,7 +83,6 @@ pub struct Office {
     mark: watch::Receiver<TrailMark>,
     /// Whether every copy could be opened at the start.
     was_opened: bool,
-    opened_at: tamsin_client::shapes::Timestamp,
 }
 
 /// What became of a request to erase.
@@ -123,7 +124,6 @@ impl Office {
             chronicle,
             mark,
             was_opened,
-            opened_at: tamsin_client::shapes::Timestamp::now(),
         })
     }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use tamsin_client::shapes::{Action, Event, Timestamp};
-use tamsin_node::Approval;
+use tamsin_node::{Approval, UnloggedLines};
 use tamsin_protocol::trail::TrailMark;
 use tamsin_tables::{Scratch, Set};
 use tokio::sync::watch;
@@ -19,12 +19,13 @@ use crate::originals::Originals;
 use crate::owner::Owner;
 use crate::postponed::Postponed;
 use crate::register::Register;
+use crate::unlogged;
 
 /// Under the data folder, and under the mirror.
 const FOLDER: &str = "office";
 
 /// A subfolder whose name begins so has a trail from a backup, which is merged into the copy.
-const RESTORED: &str = "restored-";
+pub(crate) const RESTORED: &str = "restored-";
 /// One whose name begins so has a copy that seemed damaged. A passing read error looks the same, so
 /// each start takes from it whatever is sound.
 const DAMAGED: &str = "damaged-";
@@ -205,11 +206,25 @@ impl Replicas {
             folder, database, ..
         } in &mut self.replicas
         {
-            let (owner, foreign) = (&self.owner, &mut self.foreign);
-            let open = || owner.claim(folder).and_then(|()| open_or_salvage(folder));
-            let opened = database.take().map_or_else(open, Ok);
-            let merged =
-                opened.and_then(|it| merge_restored(database.insert(it), folder, owner, foreign));
+            let open = || {
+                self.owner
+                    .claim(folder)
+                    .and_then(|()| open_or_salvage(folder))
+            };
+            match database.take().map_or_else(open, Ok) {
+                Ok(opened) => *database = Some(opened),
+                Err(fault) => faults.push(format!("{}: {fault}", folder.display())),
+            }
+        }
+        let copies = Vec::from_iter(self.replicas.iter().flat_map(|it| &it.database));
+        for Replica {
+            folder, database, ..
+        } in &self.replicas
+        {
+            let merged = database.iter().try_for_each(|database| {
+                unlogged::note(folder, &copies, &self.owner)?;
+                merge_restored(database, folder, &self.owner, &mut self.foreign)
+            });
             faults.extend(merged.err().map(|it| format!("{}: {it}", folder.display())));
         }
         if let [first, second] = Vec::from_iter(self.databases())[..] {
@@ -387,6 +402,25 @@ impl Replicas {
             }
         }
         Err(failure)
+    }
+
+    /// The lines that have come without a recovery log, and that no check has passed yet.
+    pub(crate) fn unlogged(&self) -> Result<Vec<UnloggedLines>, Error> {
+        let notes = self
+            .replicas
+            .iter()
+            .map(|it| UnloggedLines::noted_in(&it.folder));
+        let notes = notes.collect::<Result<Vec<_>, _>>();
+        Ok(notes
+            .map_err(|error| Error::Disk(error.to_string()))?
+            .concat())
+    }
+
+    /// A note that cannot be removed only costs one more check, at the next start.
+    pub(crate) fn forget_unlogged(&self) {
+        for replica in &self.replicas {
+            _ = UnloggedLines::forget_all_in(&replica.folder);
+        }
     }
 
     /// A page of rows to deposit. Only a site without a mirror does so, and it has one copy.

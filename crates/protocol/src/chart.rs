@@ -18,6 +18,13 @@ pub const CARRIERS_MAX: usize = 64;
 pub struct Traits(pub [Option<Tag>; 5]);
 
 impl Traits {
+    /// The short hash by which release 58204880 noted a chart's traits in the audit trail.
+    pub fn digest(self) -> u32 {
+        let bytes = postcard::to_stdvec(&self).expect("traits are plain data");
+        let crate::Digest([a, b, c, d, ..]) = crate::Digest::of("tamsin traits 1", &[&bytes]);
+        u32::from_be_bytes([a, b, c, d])
+    }
+
     /// The place of the year of birth.
     pub const YEAR: usize = 1;
 

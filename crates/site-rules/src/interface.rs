@@ -209,10 +209,8 @@ pub enum TrailScope {
     /// The erasures that the ledger is known to have accepted.
     #[default]
     Erasures,
-    /// After a restore, also the withdrawals, and the requests and cancellations of earlier releases.
+    /// After a restore, also the withdrawals, and all calls that no recovery log accounts for.
     Restored,
-    /// Also this release's requests and cancellations, since the trail was restored without its recovery log.
-    WithoutLog,
 }
 
 /// How far a site has come with stopping.

@@ -231,10 +231,14 @@ impl TrailCheck {
     }
 
     /// An `officer` wants a lacking line's deeds done again. With none the line is dismissed, if it may be.
+    /// A decision on a [change](TrailLine::change) holds for every lacking line of that kind.
     pub(super) fn decide(&mut self, id: i64, officer: Option<Tag>) {
-        let allows = |it: &TrailLine| it.id == id && (officer.is_some() || it.may_be_dismissed());
-        if self.lacking.iter().any(allows) {
-            self.decisions.insert(id, officer);
+        let allows = |it: &&TrailLine| it.id == id && (officer.is_some() || it.may_be_dismissed());
+        if let Some(line) = self.lacking.iter().find(allows) {
+            let is_alike =
+                |it: &&TrailLine| line.change().is_some() && it.change() == line.change();
+            let decided = self.lacking.iter().filter(is_alike).chain([line]);
+            self.decisions.extend(decided.map(|it| (it.id, officer)));
         }
     }
 }

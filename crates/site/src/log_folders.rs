@@ -9,9 +9,10 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
-use tamsin_node::TrailMarker;
+use tamsin_ledger::{has_copied_stamp, is_stamped_current};
+use tamsin_node::{TrailMarker, UnloggedLines};
 
-use crate::log_format::{CHECKED_TRAIL, CONFIGURATION, COPIES, FOLDER, HEADS, NOTES};
+use crate::log_format::{CHECKED_TRAIL, CONFIGURATION, COPIES, FOLDER, HEADS, NOTES, last_head_in};
 use crate::paired_file::are_alike;
 
 const OFFICE: &str = "office";
@@ -27,10 +28,8 @@ pub(crate) struct LogFolders {
     /// Each file in these is missing, or the same as in the site's own log.
     pub(crate) twins: Vec<PathBuf>,
     pub(crate) added: Vec<PathBuf>,
-    /// Whether a trail from a backup is waiting to be merged.
+    /// Whether a trail from a backup is waiting to be merged, or some of its lines to be checked.
     pub(crate) has_restored_trail: bool,
-    /// Whether the data folder's trail has no twin beside it.
-    pub(crate) has_bare_trail: bool,
     /// Whether some disk has no trail.
     pub(crate) lacks_a_trail: bool,
     /// Whether some trail may have lines that no check has covered, and that no log has either.
@@ -41,9 +40,19 @@ impl LogFolders {
     /// Sorts the logs on these `disks`, given the folder of the site's `own`. Another site's are left alone.
     pub(crate) fn sort(own: &Path, disks: &[PathBuf], marker: &TrailMarker) -> io::Result<Self> {
         let mut folders = Self::default();
-        let office = disks[0].join(OFFICE);
-        folders.has_bare_trail = office.join(TRAIL).exists() && !office.join(FOLDER).exists();
-        for office in disks.iter().map(|disk| disk.join(OFFICE)) {
+        let offices = Vec::from_iter(disks.iter().map(|disk| disk.join(OFFICE)));
+        if may_have_gone_back(&disks[0], own) && offices.iter().any(|it| is_bare(it)) {
+            let is_copy = has_copied_stamp(&disks[0]) || has_copied_stamp(own);
+            let has_own_log = has_head(own) && !offices.iter().any(|it| it.join(FOLDER).exists());
+            // A mirror stays as it is when `data/` goes back.
+            let is_alone =
+                !offices.iter().any(|it| has_restored(it)) && (offices.len() == 1 || !is_copy);
+            let note = UnloggedLines::so_far(has_own_log && is_alone);
+            // The twins that are made below would hide this from the next start.
+            let notes = offices.iter().map(|office| note.note_in(office));
+            notes.reduce(Result::or).transpose()?;
+        }
+        for office in offices {
             let is_missing = |error: io::Error| {
                 matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory)
             };
@@ -53,6 +62,7 @@ impl LogFolders {
             folders.has_unchecked_trail |= !has_no_trail && !checked.exists();
             // The trail says what is wrong with such a folder, and one bad disk of two stops nothing.
             if marker.claim(&office).unwrap_or(false) {
+                folders.has_restored_trail |= !UnloggedLines::noted_in(&office)?.is_empty();
                 folders.gather(&office, &office, marker)?;
                 if let Err(error) = folders.prepare_twin(own, &office) {
                     let folder = office.display();
@@ -80,7 +90,7 @@ impl LogFolders {
                 self.gather(office, &path, marker)?;
             } else if is_log && folder != office {
                 // Without this note, a damaged trail here is waited for.
-                if name == FOLDER && path.join(HEADS).exists() {
+                if name == FOLDER && has_head(&path) {
                     _ = File::create(folder.join(TrailMarker::HAD_LOG));
                 }
                 self.added.push(set_aside(&path, office)?);
@@ -111,6 +121,34 @@ impl LogFolders {
         self.twins.push(twin);
         Ok(())
     }
+}
+
+fn is_bare(office: &Path) -> bool {
+    office.join(TRAIL).exists() && !has_head(&office.join(FOLDER))
+}
+
+fn has_restored(office: &Path) -> bool {
+    let mut entries = fs::read_dir(office).into_iter().flatten().flatten();
+    entries.any(|entry| {
+        entry
+            .file_name()
+            .display()
+            .to_string()
+            .starts_with(RESTORED)
+    })
+}
+
+/// A log without a head that can be read shows no loss of the ledger's.
+fn has_head(log: &Path) -> bool {
+    let head = fs::read(log.join(HEADS)).and_then(|heads| last_head_in(&heads));
+    head.is_ok_and(|head| head.is_some())
+}
+
+/// Whether the site's `own` log may be older than a trail that is in place. Release 6881317d stamped only
+/// the `data` folder, and a restore that adds to a sound disk takes only that stamp away.
+fn may_have_gone_back(data: &Path, own: &Path) -> bool {
+    let folders = [data, own];
+    folders.into_iter().any(has_copied_stamp) || !folders.into_iter().any(is_stamped_current)
 }
 
 /// Durably moves a log to a new name in `office`.

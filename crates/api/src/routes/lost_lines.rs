@@ -1,4 +1,4 @@
-//! The erasures, withdrawals and cancellations that the audit trail shows, and that the ledger has lost.
+//! What the audit trail shows and the ledger has lost, and an officer's decisions on that.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -8,7 +8,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use tamsin_client::shapes::{LostDecision, LostLine, LostLines};
 use tamsin_office::{Action, DeedReader, Event};
-use tamsin_protocol::trail_check::{Deed, TrailLine};
+use tamsin_protocol::trail_check::{Change, Deed, TrailLine};
 use tamsin_site::TrailReads;
 
 use crate::app::App;
@@ -34,8 +34,9 @@ pub async fn read_for_check(app: App, mut reads: TrailReads) {
 
 /// List what the audit trail shows and the ledger has lost
 ///
-/// After a restore from the backups of an earlier release, a trail can show erasures, withdrawals and
-/// cancellations of which no other copy is left. The federation is halted until each is decided.
+/// After a restore from the backups of an earlier release, a trail can show erasures, withdrawals,
+/// cancellations, links, charts and loads of which no other copy is left. The federation is halted until each
+/// is decided. Of the lines that must be sent again, only the first of each kind is listed.
 #[utoipa::path(
     get, path = "/v1/recovery/lost", tag = "operations",
     responses((status = 200, description = "There are none until every hospital has given back what it remembers.", body = LostLines))
@@ -43,8 +44,10 @@ pub async fn read_for_check(app: App, mut reads: TrailReads) {
 pub async fn list_lost(State(app): State<App>) -> Result<Json<LostLines>> {
     let lines = app.site.with_rules(|rules| rules.lost_lines().to_vec());
     let mut lost = BTreeMap::<i64, LostLine>::new();
+    let mut first_of_kind = BTreeMap::new();
     for part in lines.await? {
-        let line = match lost.entry(part.id) {
+        let first = |change| *first_of_kind.entry(change).or_insert(part.id);
+        let line = match lost.entry(part.change().map_or(part.id, first)) {
             Entry::Vacant(place) => place.insert(shown(&part, app.office.line(part.id).await?)),
             Entry::Occupied(known) => known.into_mut(),
         };
@@ -66,13 +69,20 @@ fn shown(line: &TrailLine, event: Event) -> LostLine {
         count: 0,
         erasures: Vec::new(),
         may_be_dismissed: line.may_be_dismissed(),
+        send_again: line.change().map(|change| match change {
+            Change::Links => "every link, chart and withdrawal".into(),
+            Change::Records => "every load".into(),
+            Change::Federation => "every proposal, approval and declaration".into(),
+        }),
     }
 }
 
 /// Confirm what the ledger has lost
 ///
 /// Each confirmed erasure, withdrawal or cancellation is done again, in this hospital's name. An erasure
-/// keeps its deadline, and takes no linked identifier with it: those wait in drafts.
+/// keeps its deadline, and takes no linked identifier with it: those wait in drafts. A line with
+/// `send_again` is not done again. Confirming it makes the numbers and merges of the charts that it may have
+/// changed lead to drafts, until those charts are sent again.
 #[utoipa::path(
     post, path = "/v1/recovery/lost", tag = "operations", request_body = LostDecision,
     responses((status = 202, description = "The site will tell the ledger. A line leaves the list once that is done. Send this again if the site restarts before then."))
@@ -105,7 +115,10 @@ pub async fn decide_lost(
                 reference: line.reference.clone(),
                 ..Event::new(action, &caller.name).about(line.erasures.clone())
             };
-            let detail = format!("the line `{}` of {}", line.action, line.at);
+            let mut detail = format!("the line `{}` of {}", line.action, line.at);
+            if let Some(what) = line.send_again.as_ref().filter(|_| officer.is_some()) {
+                detail += &format!("; {what} since then must be sent again");
+            }
             let id = id.parse().expect("the list has only numbers as ids");
             decisions.push((event.detail(&detail), id, officer));
         }

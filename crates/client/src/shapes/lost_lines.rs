@@ -19,7 +19,7 @@ pub struct LostLine {
     pub who: Option<String>,
     /// The case reference, if there is one.
     pub reference: Option<String>,
-    /// How many of its erasures or links the ledger lacks.
+    /// How many of its erasures, links, charts or calls the ledger lacks.
     pub count: u64,
     /// The ids of those erasures.
     #[schema(value_type = Vec<String>)]
@@ -27,6 +27,10 @@ pub struct LostLine {
     /// False for erasures that the ledger is known to have accepted. Any other request may have been
     /// refused, and a withdrawn link may have been restored at another hospital.
     pub may_be_dismissed: bool,
+    /// What this hospital must send again from `at` on, once the line is confirmed. The line then stands for
+    /// all later ones of its kind. Null if the confirmation itself does it again.
+    #[serde(default)]
+    pub send_again: Option<String>,
 }
 
 /// All that waits for an officer at this site.

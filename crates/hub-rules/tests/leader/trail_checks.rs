@@ -19,6 +19,7 @@ fn line(confirmed_by: Option<Tag>) -> TrailLine {
         at_ms: 0,
         author: None,
         was_answered: true,
+        passed_over_by: None,
         confirmed_by,
         deeds: vec![Deed::Erasure {
             pseudonym: PATIENT,

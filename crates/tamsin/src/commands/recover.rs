@@ -23,8 +23,9 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// puts back its patients and every erasure request that it acknowledged. If you do not know why, a
 /// hub may have been tampered with.
 ///
-/// If a site's audit trail shows erasures, withdrawals or cancellations of which no other copy is left, this
-/// lists them and exits with 3. An officer then runs it again with `--confirm` and their ids.
+/// If a site's audit trail shows erasures, withdrawals, links or anything else of which no other copy is left, this
+/// lists them and exits with 3. An officer then runs it again with `--confirm` and their ids. Links, charts and
+/// loads must then be sent again.
 ///
 /// Name the federation's folder to do all sites at once, or have each hospital name its own site.
 #[derive(clap::Args)]
@@ -139,16 +140,25 @@ async fn decide(sites: &[Client], args: &Args) -> Result<()> {
             confirm: args.confirm.iter().filter(is_here).cloned().collect(),
             dismiss: args.dismiss.iter().filter(is_here).cloned().collect(),
         };
-        decisions.extend((!lost.is_empty()).then_some((site, decision)));
+        decisions.extend((!lost.is_empty()).then_some((site, decision, lost)));
     }
     if let Some(id) = unknown.first() {
         bail!(
             "no line with the id {id} waits for a decision; `tamsin recover` lists those that do"
         );
     }
-    for (site, decision) in decisions {
+    for (site, decision, lost) in decisions {
         let request = site.request(Method::POST, "/v1/recovery/lost");
         site.send(request.json(&decision)).await?;
+        for line in lost.iter().filter(|it| decision.confirm.contains(&it.id)) {
+            if let Some(what) = &line.send_again {
+                eprintln!(
+                    "{} must now send {what} since {} again.",
+                    site.name(),
+                    line.at
+                );
+            }
+        }
     }
     Ok(())
 }
@@ -185,11 +195,14 @@ fn list(lost: &[(&str, LostLine)]) -> Result<()> {
         let who = line.who.as_ref().map(|who| format!(", by {who}"));
         let case = line.reference.as_ref().map(|case| format!(", case {case}"));
         let (who, case) = (who.unwrap_or_default(), case.unwrap_or_default());
-        println!("{id}  {site}  {at}  {action} ({count}){who}{case}");
+        let resend = line.send_again.as_ref();
+        let resend = resend.map(|what| format!("; after confirming, send {what} since then again"));
+        let resend = resend.unwrap_or_default();
+        println!("{id}  {site}  {at}  {action} ({count}){who}{case}{resend}");
     }
     let ids = Vec::from_iter(lost.iter().map(|(_, line)| &*line.id)).join(",");
     Err(
-        anyhow!("to have them done again, run this command with `--confirm {ids}`").context(
+        anyhow!("to confirm them, run this command with `--confirm {ids}`").context(
             Exit::TryAgain("nothing is served until an officer decides on these".into()),
         ),
     )

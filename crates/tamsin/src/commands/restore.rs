@@ -88,9 +88,8 @@ fn print_next_steps(folder: &str, restored: &Restored) {
             "If the status says that the ledger was rolled back: tamsin recover {folder}"
         ));
         if restored.is_from_earlier_release {
-            let step = "If the hubs were restored too, repeat every link, chart and removal of a hospital \
-                        since their backup before anybody is erased. An earlier release made these \
-                        backups, so those may be lost without an alarm.";
+            let step = "An earlier release made these backups. If the hubs were restored too, an officer \
+                        may have to confirm what `tamsin recover` lists, and then send links and charts again.";
             steps.push(step.into());
         }
     } else if matches!(restored.ledger, Some(LedgerOutcome::Replaced(_))) {
