@@ -159,6 +159,28 @@ def test_a_trail_that_turns_up_later_halts_a_ledger_that_is_in_use(
     assert erasure_of(net, "patient") and erasure_of(net, "meanwhile")
 
 
+def test_the_others_go_on_without_a_hospital_whose_trail_halts_them_and_remove_it(
+    federation: Callable[..., Federation], tmp_path: Path
+) -> None:
+    net = federation(3, "--lease", "2s", "--approvals", 1).start()
+    net.load("site-2", ["kept"])
+    back_up(net, tmp_path)
+    net.erase("site-1", ["nobody"])
+    trail = without_logs(put_back(net, tmp_path))["site-1"]
+    net.start().settle()
+    net.kill("site-1")
+    add_trail(net, "site-1", trail)
+    await_halt(net.start("site-1"), "site-2")
+    assert recover(net, "--without", "site-1").returncode == 0
+    eventually(lambda: is_serving(net, "site-2"))
+    tamsin("remove", net.folder / "site-2", "site-1", "--yes")
+    net.erase("site-2", ["somebody"])
+    net.kill("site-1")
+    net.start("site-1")
+    eventually(lambda: "was removed" in trouble(net))
+    net.settle("site-2", "site-3")
+
+
 def test_only_an_officer_decides_and_a_proven_erasure_cannot_be_dismissed(
     federation: Callable[..., Federation], tmp_path: Path
 ) -> None:
