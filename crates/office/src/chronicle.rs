@@ -5,7 +5,7 @@
 //! again at any time, and a line that a crash or a restored disk has lost is simply written anew.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use tamsin_client::shapes::{Action, Event, Timestamp};
 use tamsin_protocol::trail::{TrailItem, TrailMark};
@@ -40,6 +40,8 @@ pub(crate) struct Chronicle {
     last_checked_id: i64,
     /// When the first line after that one was written. Those from then on may be repeats of lost requests.
     unchecked_since: Option<Timestamp>,
+    /// The times from which earlier runs may have lost lines. Each ends where those runs began.
+    losses: Vec<Range<Timestamp>>,
     pub(crate) opened: OpenedTrail,
     /// Whether this process has written a line. Any that are replayed after that have come back from elsewhere.
     is_running: bool,
@@ -67,6 +69,13 @@ impl Chronicle {
         asked.into_iter().map(|((_, id), _)| id).collect()
     }
 
+    /// When the runs began that can only have repeated a request of this time, because its own line may be lost.
+    fn runs_after(&self, accepted: Timestamp) -> Option<Timestamp> {
+        let losses = self.losses.iter().filter(|loss| loss.contains(&accepted));
+        let unchecked = self.unchecked_since.filter(|&began| accepted < began);
+        losses.map(|loss| loss.end).chain(unchecked).min()
+    }
+
     /// Whether the ledger had counted the line with this id before the trail lost it.
     pub(crate) fn is_in_gap(&self, id: i64) -> bool {
         self.counted_in_gaps.iter().any(|ids| ids.contains(&id))
@@ -75,7 +84,10 @@ impl Chronicle {
     pub(crate) fn replay(&mut self, id: i64, event: &Event) {
         self.ids_at_start.extend(is_original(event).then_some(id));
         if !event.precedes_check && id > self.last_checked_id && !self.is_running {
-            self.unchecked_since = None;
+            let runs_began = self.unchecked_since.take();
+            let is_loss = matches!(event.action, Action::Gap | Action::Unwitnessed);
+            let loss = event.since.zip(runs_began).filter(|_| is_loss);
+            self.losses.extend(loss.map(|(since, began)| since..began));
         }
         if !event.precedes_check {
             self.last_checked_id = self.last_checked_id.max(id);
@@ -326,7 +338,7 @@ impl Office {
         // Even if the trail has lost the first request, anybody else has only asked again. So has the same
         // person in a run of the site that began after the ledger had accepted the erasure.
         let accepted_at = Timestamp(item.accepted_ms.saturating_add_signed(lead_ms));
-        let later_runs = (lock(&self.chronicle).unchecked_since).filter(|&at| accepted_at < at);
+        let later_runs = lock(&self.chronicle).runs_after(accepted_at);
         let first_request = |pseudonym| {
             let mut requests = self.requests(pseudonym).into_iter();
             requests.find(|each| {

@@ -3,7 +3,9 @@
 use std::fs;
 use std::path::PathBuf;
 
-use tamsin_protocol::Pseudonym;
+use tamsin_client::shapes::Timestamp;
+use tamsin_protocol::trail::TrailItem;
+use tamsin_protocol::{Pseudonym, SiteId, Tag};
 
 use crate::replicas::{Replicas, Urgency};
 use crate::{Action, Event, Office, Owner, Patients, Ruling, registry_event};
@@ -88,4 +90,48 @@ fn the_rest_of_a_list_whose_first_part_waits_is_not_ruled_on_alone() {
     assert!(office.is_drafted_in_part("opt-out"));
     office.note(event(Action::RegistryListTaken));
     assert!(!office.is_drafted_in_part("opt-out"));
+}
+
+#[test]
+fn a_repeat_does_not_stand_in_for_a_lost_request_that_the_ledger_shows_only_after_a_restart() {
+    let (patient, site) = (Pseudonym([1; 16]), SiteId(1));
+    let at = |ms, event: Event| Event {
+        at: Timestamp(ms),
+        ..event
+    };
+    for loss in [Action::Gap, Action::Unwitnessed] {
+        let folder = tempfile::tempdir().unwrap();
+        let disks = [folder.path().into()];
+        let mut replicas = Replicas::open(&disks, Owner::of(&[1; 32]), |_, _| {});
+        let started = Event {
+            precedes_check: true,
+            ..Event::anonymous(Action::Started)
+        };
+        let found = Event {
+            since: Some(Timestamp(1_000)),
+            ..Event::anonymous(loss)
+        };
+        let repeat = Event::new(Action::ErasureRequested, "ann").about(vec![patient]);
+        for event in [at(3_000, started), at(3_100, found), at(4_000, repeat)] {
+            replicas.push(event, Urgency::Awaited);
+        }
+        replicas.write().unwrap();
+        drop(replicas);
+        let office = Office::open(&disks, Owner::of(&[1; 32]), None).unwrap();
+        let lines = |accepted_ms| {
+            let item = TrailItem {
+                pseudonym: patient,
+                asked_at: site,
+                accepted_ms,
+                is_held: false,
+                is_asked: true,
+                erased_with: None,
+                requester: None,
+            };
+            let lines = office.lines_for(site, &[item], 0, |_| String::new(), |_| Tag::default());
+            Vec::from_iter(lines.iter().map(|line| line.action))
+        };
+        assert_eq!(lines(2_000), [Action::RequestRecovered]);
+        assert_eq!(lines(4_001), []);
+    }
 }
