@@ -21,6 +21,7 @@ A running site loses no line. So a repeat can stand in for a lost request only i
 We first applied the rule only to the runs that had not yet been compared with the ledger, thinking that earlier ones had been judged already. That was wrong in two cases.
 A site can stop after it has marked its gap, and before it has read the lost request from the ledger. And a hospital that was left out of a recovery can bring that request back after the site's next restart.
 A test of the trail alone showed that the repeat then stood in for good. The rule now also holds for every erasure that was accepted within a marked gap, or a time for which the ledger cannot vouch.
+Then the script for this bug failed once on a busy machine. We had kept only the start of the *first* unchecked run, and a backup that ended with a start put that before the lost request. Each run now counts by itself, and the script forces that order.
 Applying it to all runs would be simpler. But the site knows only today's difference between the clocks, so it would disown old requests after any step of its own.
 
 It still sets the site's clock against the hub's. Each page of the comparison therefore has the hub's time, and the site corrects for the least difference that explains it.

@@ -38,9 +38,9 @@ pub(crate) struct Chronicle {
     /// The id of the last event before this start that was written after a check. A loss before any later
     /// one may not have its gap yet.
     last_checked_id: i64,
-    /// When the first line after that one was written. Those from then on may be repeats of lost requests.
-    unchecked_since: Option<Timestamp>,
-    /// The times from which earlier runs may have lost lines. Each ends where those runs began.
+    /// When each run began that has written a line after that one. Those may be repeats of lost requests.
+    unchecked_runs: Vec<Timestamp>,
+    /// The times from which earlier runs may have lost lines. Each ends where such a run began.
     losses: Vec<Range<Timestamp>>,
     pub(crate) opened: OpenedTrail,
     /// Whether this process has written a line. Any that are replayed after that have come back from elsewhere.
@@ -72,7 +72,11 @@ impl Chronicle {
     /// When the runs began that can only have repeated a request of this time, because its own line may be lost.
     fn runs_after(&self, accepted: Timestamp) -> Option<Timestamp> {
         let losses = self.losses.iter().filter(|loss| loss.contains(&accepted));
-        let unchecked = self.unchecked_since.filter(|&began| accepted < began);
+        let unchecked = self
+            .unchecked_runs
+            .iter()
+            .copied()
+            .filter(|&began| accepted < began);
         losses.map(|loss| loss.end).chain(unchecked).min()
     }
 
@@ -84,15 +88,19 @@ impl Chronicle {
     pub(crate) fn replay(&mut self, id: i64, event: &Event) {
         self.ids_at_start.extend(is_original(event).then_some(id));
         if !event.precedes_check && id > self.last_checked_id && !self.is_running {
-            let runs_began = self.unchecked_since.take();
+            let runs = std::mem::take(&mut self.unchecked_runs);
             let is_loss = matches!(event.action, Action::Gap | Action::Unwitnessed);
-            let loss = event.since.zip(runs_began).filter(|_| is_loss);
-            self.losses.extend(loss.map(|(since, began)| since..began));
+            if let Some(since) = event.since.filter(|_| is_loss) {
+                self.losses
+                    .extend(runs.into_iter().map(|began| since..began));
+            }
         }
         if !event.precedes_check {
             self.last_checked_id = self.last_checked_id.max(id);
-        } else if !self.is_running {
-            self.unchecked_since.get_or_insert(event.at);
+        } else if !self.is_running
+            && (self.unchecked_runs.is_empty() || event.action == Action::Started)
+        {
+            self.unchecked_runs.push(event.at);
         }
         self.opened.has_lines = true;
         self.opened.earlier_lines += u64::from(!event.is_logged);
@@ -101,8 +109,9 @@ impl Chronicle {
 
     /// Takes in an event that this process has written.
     pub(crate) fn append(&mut self, event: &Event) {
-        self.is_running = true;
-        self.unchecked_since.get_or_insert(event.at);
+        if !std::mem::replace(&mut self.is_running, true) {
+            self.unchecked_runs.push(event.at);
+        }
         self.apply(event);
     }
 

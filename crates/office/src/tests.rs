@@ -112,7 +112,12 @@ fn a_repeat_does_not_stand_in_for_a_lost_request_that_the_ledger_shows_only_afte
             ..Event::anonymous(loss)
         };
         let repeat = Event::new(Action::ErasureRequested, "ann").about(vec![patient]);
-        for event in [at(3_000, started), at(3_100, found), at(4_000, repeat)] {
+        for event in [
+            at(1_000, started.clone()),
+            at(3_000, started),
+            at(3_100, found),
+            at(4_000, repeat),
+        ] {
             replicas.push(event, Urgency::Awaited);
         }
         replicas.write().unwrap();

@@ -17,6 +17,10 @@ def check() -> str:
     c = Cluster(3, 1, "--lease", "2s")
     put(c, "site-1", rows("anna", [1, 2]) + rows("bert", [1, 2], hr=90))
     erase(c, "site-3", "earlier")
+    # The backup's trail then ends with a start, which must not pass for that of the run after the restore.
+    c.kill("site-3")
+    c.start("site-3")
+    c.settle()
     c.kill("site-3")
     backup = back_up(c, "site-3")
     c.start("site-3")
