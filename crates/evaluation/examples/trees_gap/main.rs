@@ -15,6 +15,7 @@ use std::time::Instant;
 use anyhow::{Context, Result};
 use clap::Parser;
 use rayon::prelude::*;
+use tamsin_learn::blend::between;
 use tamsin_learn::features::{DEFAULT_FEATURES, Features};
 use tamsin_learn::{Learner, Members, Model, Stop, metrics, worth};
 use tamsin_protocol::Parts;
@@ -87,9 +88,7 @@ fn main() -> Result<()> {
             let held_out = world.held_out.iter();
             let hours = held_out.flat_map(|(at, stay)| stay.rows.iter().map(move |row| (*at, row)));
             let mixed = hours.enumerate().map(|(hour, (at, row))| {
-                let lo = |p: f64| { let p = p.clamp(1e-6, 1.0 - 1e-6); (p / (1.0 - p)).ln() };
-                let (b, m, w) = (lo(base_risks[hour]), lo(tree_risks[hour]), share_at(at));
-                let risk = if variant.contains("resid") { b + w * m } else if variant.contains("hold_out") { b + w * (m - b) + (1.0 - w) * (m - b - 1.5).max(0.0) } else { b + w * (m - b) };
+                let risk = between(base_risks[hour], tree_risks[hour], share_at(at));
                 (risk, row.label == Some(true))
             });
             metrics::areas(mixed).map_or(f64::NAN, |areas| 100.0 * areas.auroc)

@@ -48,7 +48,7 @@ impl<'a> Scored<'a> {
         Self {
             class,
             columns,
-            margins: { let mut m = vec![[0; BATCH]; batches]; for (m, o) in m.as_flattened_mut().iter_mut().zip(&class.offsets) { *m = sign * (start + o); } m },
+            margins: vec![[sign * start; BATCH]; batches],
             keys,
             sign,
             weight,
@@ -141,7 +141,6 @@ pub fn boost(
     let septic_hours = septic.keys.len() as f64;
     let other_hours = hours.records as f64 - septic_hours;
     let start = score_of((septic_hours + 1.0) / (other_hours + 1.0 / BASE_RATE)) as i16;
-    let start = if settings.resid > 0 { 0 } else { start };
     let mut trees = Vec::new();
     if others.keys.is_empty() || septic.keys.is_empty() {
         return Ok(Forest { start, trees });

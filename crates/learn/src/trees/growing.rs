@@ -213,8 +213,7 @@ fn leaves(samples: &[Sample; 2], levels: &[Direction], settings: &Settings) -> [
     }
     let mut leaves = [0; LEAVES_MAX];
     for (leaf, hours) in std::iter::zip(&mut leaves, hours) {
-        let z = (hours[1] - hours[0]).abs() / (hours[0] + hours[1]).sqrt();
-        *leaf = libm::round(f64::from(settings.learning_rate) * (1.0 - (settings.dead / z.max(1e-9)).powi(2)).max(0.0) * score_of(odds(hours))) as i16;
+        *leaf = libm::round(f64::from(settings.learning_rate) * score_of(odds(hours))) as i16;
     }
     // Pooling for one question can undo another's order. A maximum cannot.
     for (low, high) in ordered {

@@ -26,7 +26,6 @@ pub struct Class {
     pub codes: Vec<Block>,
     /// Every chance that an hour takes comes from its key, and never from its place in this list.
     pub keys: Vec<u32>,
-    pub offsets: Vec<i32>,
 }
 
 /// What a run has read.
@@ -48,7 +47,7 @@ impl Hours {
         }
     }
 
-    pub fn add(&mut self, stay: &[Row], features: &Features, settings: &Settings, arch: Arch, risks: &[f64]) {
+    pub fn add(&mut self, stay: &[Row], features: &Features, settings: &Settings, arch: Arch) {
         let first = stay.iter().filter(|row| row.is_measured());
         let values = first.take(HOURS_HASHED).flat_map(Row::measurements);
         let stay_key = (values.filter(|value| !value.is_nan()))
@@ -58,11 +57,11 @@ impl Hours {
             self.records += 1;
             let key = mix(stay_key, row.hour.into());
             let is_kept = is_septic || ((key >> 32) as u32).is_multiple_of(settings.one_in);
-            is_kept.then_some((is_septic, key as u32, risks.get(stay.partition_point(|it| it.hour < row.hour)).map_or(0, |&p| super::forest::score_of(p / (1.0 - p)) as i32)))
+            is_kept.then_some((is_septic, key as u32))
         };
-        features.each_chosen_example(stay, choose, |(is_septic, key, offset), inputs| {
-            let Class { codes, keys, offsets } = &mut self.classes[usize::from(is_septic)];
-            keys.push(key); offsets.push(offset);
+        features.each_chosen_example(stay, choose, |(is_septic, key), inputs| {
+            let Class { codes, keys } = &mut self.classes[usize::from(is_septic)];
+            keys.push(key);
             let first = codes.len();
             codes.resize(first + self.blocks, [0; LANES]);
             let codes = codes[first..].as_flattened_mut();

@@ -196,16 +196,8 @@ impl Run for Training {
             arch,
             ..
         } = &self.learner;
-        let model = (settings.resid > 0 && stays.len() > 50).then(|| {
-            let base = crate::learner(&crate::suited_to(settings.resid, crate::default_spec("ridge", 1).unwrap())).unwrap();
-            let all = Vec::from_iter(stays.iter().map(Vec::as_slice));
-            let c = base.train(base.start([0; 32]).unwrap(), &all, [0; 32]).unwrap();
-            let mut t = base.tally(); t.insert(0, &c).unwrap();
-            base.combiner().combine(&crate::Members::alone(&t.parts([0; 32]))).model.unwrap()
-        });
         for stay in stays {
-            let risks = model.as_ref().map_or(Vec::new(), |m| m.risks(&stay));
-            self.hours.add(&stay, features, settings, *arch, &risks);
+            self.hours.add(&stay, features, settings, *arch);
         }
         self.slices_unread = self.slices_unread.saturating_sub(1);
     }

@@ -24,10 +24,6 @@ pub struct Settings {
     pub smoothing: f32,
     pub input_share: f32,
     pub look_ahead_every: usize,
-    #[serde(default)]
-    pub resid: usize,
-    #[serde(default)]
-    pub dead: f64,
     pub hold_out: bool,
 }
 
