@@ -62,7 +62,12 @@ impl Answers {
                 bytes[lane] |= u8::from(codes[lane] > cuts[lane]) << bit;
             }
         }
-        Self(cast::<_, [u16; WORDS]>(bytes).map(u16::from_le))
+        let mut words: [u16; WORDS] = cast(bytes);
+        // `map` would not be inlined, and the call would cost more than all the comparisons.
+        for word in &mut words {
+            *word = u16::from_le(*word);
+        }
+        Self(words)
     }
 
     #[inline(always)]

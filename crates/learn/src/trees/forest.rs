@@ -61,8 +61,10 @@ impl Tree {
     const BYTES: usize = 3 * DEPTH_MAX + 2 * LEAVES_MAX;
 
     fn score(&self, codes: &[u8]) -> i32 {
-        let answer = |it: &Question| usize::from(codes[usize::from(it.input)] > it.cut);
-        let leaf = (self.questions.iter().rev()).fold(0, |leaf, it| 2 * leaf + answer(it));
+        let mut leaf = 0;
+        for (level, it) in self.questions.iter().enumerate() {
+            leaf |= usize::from(codes[usize::from(it.input)] > it.cut) << level;
+        }
         self.leaves[leaf].into()
     }
 

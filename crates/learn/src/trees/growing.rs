@@ -12,6 +12,9 @@ use super::hours::Class;
 use super::offer::{KEPT_CUT, Offer};
 use crate::features::Direction;
 
+/// So many hours fit in the fastest cache.
+const FETCHED_AT_ONCE: usize = 64;
+
 /// The drawn hours of one label, and where they lie in the tree so far.
 #[derive(Default)]
 pub struct Sample {
@@ -32,10 +35,20 @@ impl Sample {
         let blocks = cuts.len();
         self.answers.resize_with(blocks, Vec::new);
         self.answers.iter_mut().for_each(Vec::clear);
-        for &hour in drawn {
-            let codes = &class.codes[hour as usize * blocks..][..blocks];
-            for ((answers, codes), cuts) in self.answers.iter_mut().zip(codes).zip(cuts) {
-                answers.push(Answers::of(codes, cuts));
+        let mut fetched = vec![[0; LANES]; FETCHED_AT_ONCE * blocks];
+        for drawn in drawn.chunks(FETCHED_AT_ONCE) {
+            // A loop that does nothing else waits for many hours' memory at the same time.
+            for (place, &hour) in drawn.iter().enumerate() {
+                let codes = &class.codes[hour as usize * blocks..][..blocks];
+                for (block, codes) in codes.iter().enumerate() {
+                    fetched[block * FETCHED_AT_ONCE + place] = *codes;
+                }
+            }
+            let fetched = fetched.chunks(FETCHED_AT_ONCE);
+            for ((answers, fetched), &cuts) in self.answers.iter_mut().zip(fetched).zip(cuts) {
+                for codes in &fetched[..drawn.len()] {
+                    answers.push(Answers::of(codes, &cuts));
+                }
             }
         }
         self.order = (0..drawn.len() as u16).collect();
