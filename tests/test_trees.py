@@ -59,7 +59,8 @@ def test_after_an_erasure_the_trees_are_those_of_the_other_patients(federation: 
 def test_plan_knows_their_speed_and_says_when_they_are_worth_it(tmp_path: Path) -> None:
     plan = json.loads(tamsin("plan", "--learner", "trees", "--json"))
     assert plan["recommended"]["longest_wait_hours"] < 2 / 3600
-    tamsin("init", tmp_path / "net", "--sites", 2, "--learner", "trees", *plan["recommended_flags"].split())
+    told = tamsin("init", tmp_path / "net", "--sites", 2, "--learner", "trees", *plan["recommended_flags"].split())
+    assert "trains a hospital in 0.60 s" in told and "three days" not in told
 
     assert "are worth it if" in tamsin("plan", "--learner", "trees")
     assert "are not worth it" in tamsin("plan", "--learner", "ridge", "--speed", 1e6, "--records", "2M")

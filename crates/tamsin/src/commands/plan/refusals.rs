@@ -105,7 +105,11 @@ pub fn outline(plan: &TrainingPlan, hospitals: u32, records: Option<u64>) -> Res
         ),
     ];
     let serving_needed = members.share_needed(plan.layout);
-    for (time, full_retrain_hours) in SPEEDS {
+    let speeds = match plan.spec.learner.as_str() {
+        "trees" => vec![super::trees::speed(members.records)],
+        _ => SPEEDS.map(|(time, hours)| (time.into(), hours)).into(),
+    };
+    for (time, full_retrain_hours) in speeds {
         let scenario = Scenario {
             hospitals: members.hospitals,
             layout: plan.layout,

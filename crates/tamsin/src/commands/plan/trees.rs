@@ -22,12 +22,18 @@ pub fn verdict(site_records: u64) -> Vec<String> {
             ),
         ];
     }
-    let hours = site_records as f64 / RECORDS_A_SECOND / 3600.0;
+    let (time, _) = speed(site_records);
     vec![
-        "are worth it if sepsis shows in how measurements go together. They added up to 10 points of AUROC to the base".into(),
-        format!("on synthetic signs of that kind, and about 0.1 on real records. One core retrains a hospital's in {}.", wait(hours)),
-        "Propose them beside the model that serves, and switch if `tamsin model score` shows a gain.".into(),
+        "are worth it if sepsis shows in how measurements go together. On synthetic signs of that kind they added up to".into(),
+        "11 points of AUROC to the base. On real records they added nothing, and without such a sign they cost up to 0.7.".into(),
+        format!("One core retrains a hospital's trees in about {time}. Propose them, and switch only if `tamsin model score` shows a gain."),
     ]
+}
+
+/// How long one core takes to train a hospital of so many records, in words and in hours.
+pub fn speed(site_records: u64) -> (String, f64) {
+    let hours = site_records as f64 / RECORDS_A_SECOND / 3600.0;
+    (wait(hours), hours)
 }
 
 impl Args {
