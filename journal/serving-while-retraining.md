@@ -70,3 +70,10 @@ after each step, so every run took over twice as long as meant. That showed the 
 
 The simulator's 2,000 seeds passed at once, which proved less than it seemed. A counter showed that the new check of contributions had never seen a patient, because it read them in the wrong form.
 Planted, `offer-hides-a-reprieve` fails 895 of those seeds, and `takeover-restarts-a-reprieve` only 3.
+
+## A longer lease moved the limit under a new leader
+
+Simulator seed 700010966 found it. An erasure had 12 s, the lease was then lengthened from 5 s to 30 s, and another hub took the lead. A limit is never shorter than it takes to stop a member, which is one lease and 11 s.
+The first leader had worked that out at the acceptance. Its successor used the new lease, and granted 30 s where 8 were left. The erasure was not called fenced early, but the member could serve for longer than was approved.
+
+The ledger now keeps the lease's lengths with each reprieve, so every leader finds the same limit or an earlier one.

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use tamsin_protocol::{LogIndex, Millis, SiteId};
 use tamsin_state::{Allowance, State};
 
-use super::settings::{GRACE_MS, time_limit_ms};
+use super::settings::{GRACE_MS, time_limit_ms, time_limit_under};
 
 /// A reprieve is ended early by this part of its duration at most.
 const EARLY_DIVISOR: Millis = 5;
@@ -44,14 +44,20 @@ impl Timer {
     }
 
     /// Has it last `duration_ms` at most. That leaves until `earliest_limit` to stop the members.
-    fn shorten(&mut self, state: &State, now: Millis, duration_ms: Millis, earliest_limit: Millis) {
+    fn shorten(
+        &mut self,
+        stopping_ms: Millis,
+        now: Millis,
+        duration_ms: Millis,
+        earliest_limit: Millis,
+    ) {
         let after = |span_ms: Millis| {
             let left_ms = span_ms.saturating_sub(self.waited_ms);
             self.learned_at.saturating_add(left_ms)
         };
-        let early_ms = stopping_ms(state).min(duration_ms / EARLY_DIVISOR);
+        let early_ms = stopping_ms.min(duration_ms / EARLY_DIVISOR);
         let ends_at = after(duration_ms - early_ms).max(now);
-        let limit_at = after(duration_ms.max(stopping_ms(state))).max(earliest_limit);
+        let limit_at = after(duration_ms.max(stopping_ms)).max(earliest_limit);
         (self.ends_at, self.limit_at) = (self.ends_at.min(ends_at), self.limit_at.min(limit_at));
     }
 }
@@ -147,7 +153,12 @@ impl ReprieveTimers {
         let (log_index, duration_ms) = (state.last_index(), state.reprieves().duration_ms());
         if std::mem::replace(&mut self.duration_ms, duration_ms) > duration_ms {
             for timer in self.timers.values_mut().flatten() {
-                timer.shorten(state, now, duration_ms, now + stopping_ms(state));
+                timer.shorten(
+                    stopping_ms(state),
+                    now,
+                    duration_ms,
+                    now + stopping_ms(state),
+                );
             }
         }
         for (site, _) in state.members() {
@@ -173,7 +184,10 @@ impl ReprieveTimers {
     }
 
     fn start(&mut self, state: &State, site: SiteId, mut new: Timer, allowance: Allowance) {
-        new.shorten(state, new.learned_at, allowance.duration_ms, 0);
+        // A lease that has been lengthened since gives a new leader no more time than the last one had.
+        let at_first_ms = time_limit_under(allowance.away_after_ms) + allowance.longest_lease_ms;
+        let stopping_ms = stopping_ms(state).min(at_first_ms);
+        new.shorten(stopping_ms, new.learned_at, allowance.duration_ms, 0);
         let timers = self.timers.entry(site).or_default();
         for earlier in timers.iter_mut().rev() {
             if earlier.ends_at <= new.ends_at && earlier.limit_at <= new.limit_at {

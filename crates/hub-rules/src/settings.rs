@@ -12,7 +12,12 @@ pub(super) const OVERDUE_FACTOR: Millis = 2;
 
 /// How long leases may go on covering a patient whose erasure has been accepted.
 pub(super) fn time_limit_ms(state: &State) -> Millis {
-    OVERDUE_FACTOR * state.away_after_ms() + GRACE_MS
+    time_limit_under(state.away_after_ms())
+}
+
+/// The same, where a silent site counts as away after so long.
+pub(super) fn time_limit_under(away_after_ms: Millis) -> Millis {
+    OVERDUE_FACTOR * away_after_ms + GRACE_MS
 }
 
 /// What a hub is told when it starts.

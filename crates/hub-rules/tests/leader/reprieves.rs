@@ -123,6 +123,20 @@ fn a_holder_that_does_not_drop_the_member_loses_its_slot_in_time() {
 fn a_new_leader_grants_no_lease_past_the_limit() {
     let (before, _) = retraining();
     let limit = before.now + DURATION_MS;
+    check_a_new_leaders_leases(before, limit);
+}
+
+#[test]
+fn a_lease_that_was_lengthened_meanwhile_moves_no_limit_under_a_new_leader() {
+    let (mut before, _) = retraining();
+    let limit = before.now + DURATION_MS;
+    before.decide(HOLDER, (Change::Lease(2 * DURATION_MS), Attachment::None));
+    before.pass(1_000, &ALL);
+    check_a_new_leaders_leases(before, limit);
+}
+
+/// Another hub takes the lead two seconds before the `limit`.
+fn check_a_new_leaders_leases(before: Script, limit: Millis) {
     let mut script = Script {
         hub: hub(1, 1, 3, false),
         now: 0,

@@ -14,6 +14,10 @@ pub struct Allowance {
     pub accepted_ms: u64,
     /// How long the reprieve may last from then.
     pub duration_ms: Millis,
+    /// The longest lease that could be running when the reprieve was given.
+    pub longest_lease_ms: Millis,
+    /// How soon a silent site counted as away then.
+    pub away_after_ms: Millis,
 }
 
 impl Allowance {

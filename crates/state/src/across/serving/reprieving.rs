@@ -64,6 +64,8 @@ impl State {
         (duration_ms > 0 && is_of_this_history && !self.is_halted()).then_some(Allowance {
             accepted_ms: erasure.accepted_ms,
             duration_ms,
+            longest_lease_ms: self.longest_lease_ms(),
+            away_after_ms: self.away_after_ms(),
         })
     }
 
