@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use tamsin_client::shapes::Prediction;
 use tamsin_protocol::{Digest, SiteId, SlotUpdate, ToHub, ToSite};
 use tamsin_testbed::{Cluster, PATIENCE, Spec, complete, erase, eventually, load};
 
@@ -103,22 +104,29 @@ async fn without_a_base_the_untainted_members_serve_meanwhile() -> Result<()> {
     check_erasure_without_members(Stuck::Downloads, &["--no-base"]).await
 }
 
-/// Predictions come from `version` until site 1 has combined a newer one and put it off, and after that.
-async fn check_that_site_1_keeps(cluster: &Cluster, version: Digest) -> Result<()> {
+/// Asks for predictions until site 1 has combined a newer version and put it off. None is refused, and
+/// each must pass `check`.
+async fn until_site_1_puts_a_version_off(
+    cluster: &Cluster,
+    check: impl Fn(&Prediction),
+) -> Result<()> {
     let hours = &stays(1)[0].rows;
     eventually("a version to be put off", PATIENCE, || async {
-        let is_put_off = cluster
-            .log("site-1")
-            .contains(&format!("keeping version {version}"));
+        let log = cluster.log("site-1");
         let prediction = cluster.site(1).predict(hours).await;
         let prediction = prediction.expect("no prediction is refused");
-        assert_eq!(prediction.model_version, version);
-        ensure!(is_put_off);
+        check(&prediction);
+        ensure!(log.contains(&format!("keeping version {}", prediction.model_version)));
         Ok(())
     })
     .await?;
     assert!(!cluster.site(1).status().await?.settled);
     Ok(())
+}
+
+/// Predictions come from `version` until site 1 has put a newer one off, and after that.
+async fn check_that_site_1_keeps(cluster: &Cluster, version: Digest) -> Result<()> {
+    until_site_1_puts_a_version_off(cluster, |it| assert_eq!(it.model_version, version)).await
 }
 
 /// Three hospitals with 80 stays each, and the valve before site 1. No lease runs out.
@@ -141,7 +149,10 @@ async fn the_whole_model_serves_while_a_loads_members_travel_but_holds_up_no_fen
     is_shut.store(true, Ordering::SeqCst);
     load(cluster.site(2), &stays[240..320]).await?;
     load(cluster.site(3), &stays[320..]).await?;
-    check_that_site_1_keeps(&cluster, before).await?;
+    // A load's base may be served before its members are trained, so the version can change. No new
+    // member gets through, so these are the twelve old ones.
+    let is_whole = |it: &Prediction| assert_eq!((it.shards_serving, it.shards_total), (12, 12));
+    until_site_1_puts_a_version_off(&cluster, is_whole).await?;
 
     let site = cluster.site(1);
     complete(site, &erase(site, &[stays[0].patient.clone()]).await?).await?;
@@ -206,10 +217,14 @@ async fn the_others_old_members_serve_on_if_a_hospital_dies_while_new_ones_trave
     let before = cluster.settle().await?;
 
     is_shut.store(true, Ordering::SeqCst);
-    tokio::try_join!(
-        load(cluster.site(2), &stays[320..400]),
-        load(cluster.site(3), &stays[400..])
-    )?;
+    // A new layout replaces all of a hospital's members at once and leaves its base alone. After a
+    // load, site 1 could rightly take up the new base first, and its risks would change.
+    for hospital in ["site-2", "site-3"] {
+        let own_layout = "[training]\nlayout = { shards = 4, slices = 3 }";
+        cluster.edit(hospital, "site.toml", |it| {
+            it.replace("[training]", own_layout)
+        })?;
+    }
     check_that_site_1_keeps(&cluster, before).await?;
     let served = without_site_4().await?;
     assert_eq!(served.risk, expected.risk);
