@@ -81,7 +81,7 @@ pub enum Refusal {
         "NOTHING WAS ERASED OR REQUESTED: that is more patients than one person may erase here, so \
          the list waits as draft {0} until another person approves it"
     )]
-    ApprovalRequired(String),
+    ApprovalRequired(String, tamsin_office::ListId),
     #[error(
         "nothing was erased or cancelled: links make draft {0} a different list from the one that you \
          were shown; look at the draft again, and decide it with its `review`"
@@ -162,7 +162,7 @@ impl Refusal {
             Self::PatientCell { .. } | Self::Site(Site::Identifier { .. } | Site::Unclaimed(_)) => {
                 (StatusCode::UNPROCESSABLE_ENTITY, "bad-identifier")
             }
-            Self::ApprovalRequired(_) => (StatusCode::CONFLICT, "approval-required"),
+            Self::ApprovalRequired(..) => (StatusCode::CONFLICT, "approval-required"),
             Self::Office(Office::OwnDraft | Office::OwnDates) => {
                 (StatusCode::FORBIDDEN, "own-draft")
             }
@@ -207,6 +207,10 @@ impl Refusal {
             Self::AnotherHospitalsId { row } => (Some(*row), None),
             _ => (None, None),
         };
+        let (draft, list) = match &self {
+            Self::ApprovalRequired(draft, list) => (Some(draft.clone()), Some(list.to_string())),
+            _ => (None, None),
+        };
         Problem {
             kind: format!("urn:tamsin:problem:{kind}"),
             title: status.canonical_reason().unwrap_or_default().into(),
@@ -214,10 +218,8 @@ impl Refusal {
             detail: self.to_string(),
             row,
             column,
-            draft: match self {
-                Self::ApprovalRequired(id) => Some(id),
-                _ => None,
-            },
+            draft,
+            list,
         }
     }
 }

@@ -572,6 +572,7 @@ impl Client {
             row: None,
             column: None,
             draft: None,
+            list: None,
         });
         Err(Error::Refused {
             site: self.name.to_string(),

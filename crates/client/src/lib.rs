@@ -1,6 +1,7 @@
 //! The shapes of a site's HTTP interface, and a client for it.
 
 mod client;
+mod erasure_lists;
 mod error;
 mod eventually;
 mod office;

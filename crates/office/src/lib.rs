@@ -25,6 +25,7 @@ mod registries;
 mod replicas;
 mod retention;
 mod reviewed;
+mod sent_lists;
 mod spending;
 mod taken;
 #[cfg(test)]
@@ -54,9 +55,11 @@ pub use replicas::Page;
 use replicas::{Replicas, Urgency};
 pub use retention::{batch_reference, is_batch, limit_event};
 pub use reviewed::Reviewed;
+pub use sent_lists::{ListId, SentList};
 use spending::Spending;
+pub use taken::map_by_id;
 pub use tamsin_client::shapes::{Action, Event};
-use tamsin_client::shapes::{Allowance, Request, Timestamp};
+use tamsin_client::shapes::{Allowance, ListReach, Request, Timestamp};
 use tamsin_node::Approval;
 use tamsin_protocol::Pseudonym;
 use tamsin_protocol::trail::TrailMark;
@@ -262,19 +265,21 @@ impl Office {
         reference: Option<String>,
         patients: Patients,
     ) -> Result<Ruling, Error> {
-        self.rule(who, reference, patients, false)
+        self.rule(who, reference, patients, false, None)
     }
 
-    /// The same, but with `draft_only` it opens a draft whatever the limit allows.
+    /// The same, but with `draft_only` it opens a draft whatever the limit allows. The trail keeps the
+    /// list's `reach`, since a second count would find its patients erased.
     pub fn rule(
         &self,
         who: &str,
         reference: Option<String>,
         patients: Patients,
         draft_only: bool,
+        reach: Option<ListReach>,
     ) -> Result<Ruling, Error> {
         let mut event = patients.in_event(Event::new(Action::ErasureRequested, who));
-        event.reference = reference;
+        (event.reference, event.reach) = (reference, reach.map(Box::new));
         let are_stays = patients.asked().first().is_some_and(|id| id.is_stay());
         event.detail = are_stays.then(|| "of single stays".into());
         let mut register = lock(&self.register);

@@ -11,6 +11,7 @@ use tamsin_tables::{Map, Scratch, Set};
 use crate::duplicates::Duplicates;
 use crate::registries::Registries;
 use crate::retention::LimitInForce;
+use crate::sent_lists::SentLists;
 use crate::taken::{KEPT_SMALL_ROWS, Name, Number, Taken, name_of};
 use crate::{Patients, Unread};
 
@@ -67,6 +68,7 @@ pub(crate) struct Register {
     /// See [`Office::do_without`](crate::Office::do_without).
     pub unread: Option<Unread>,
     pub taken: Taken,
+    pub sent_lists: SentLists,
     /// The asker and the reference of each [`Action::RequestUnconfirmed`], with the time of the
     /// request that it followed.
     pub unconfirmed: HashMap<(String, Option<String>), Option<Timestamp>>,
@@ -96,6 +98,7 @@ impl Register {
         Self {
             approval,
             taken: Taken::on(scratch),
+            sent_lists: SentLists::on(scratch),
             uncounted: Set::on(scratch),
             approved_links: Map::on(scratch, KEPT_SMALL_ROWS),
             ..Self::default()
@@ -134,7 +137,8 @@ impl Register {
         match (event.action, list) {
             (Action::ErasureRequested, _) => {
                 self.count_against(who, event.at, &event.pseudonyms);
-                self.taken.add(request(), &Patients::of(event));
+                let number = self.taken.add(request(), &Patients::of(event));
+                self.sent_lists.add(who, event, Some(number));
             }
             (Action::RequestUnconfirmed, _) => {
                 let case = (who.clone(), event.reference.clone());
@@ -154,6 +158,7 @@ impl Register {
                 };
                 self.lists.extend(event.draft.clone().zip(Some(list)));
                 self.opened_since_start.extend(event.draft.clone());
+                self.sent_lists.add(who, event, None);
             }
             (Action::DraftApproved, Some(list)) => {
                 (list.stage, list.patients) = (ListStage::Approved, Patients::of(event));
@@ -164,6 +169,7 @@ impl Register {
                     ..list.request.clone()
                 };
                 list.approval = Some(self.taken.add(request, &list.patients));
+                (self.sent_lists).add(&list.request.requested_by, event, list.approval);
             }
             (Action::DraftApproved, None) => self.approve_links(event, request()),
             (Action::ApprovalOvertaken, None) => self.retract_approval(event),

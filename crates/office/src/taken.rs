@@ -15,7 +15,7 @@ const REQUESTS_SHOWN_MAX: usize = 16;
 const ROW_IDS: usize = 32;
 /// How many rows a table keeps in memory, so that each takes about a megabyte.
 pub(crate) const KEPT_SMALL_ROWS: usize = 1 << 14;
-const KEPT_LARGE_ROWS: usize = 1 << 11;
+pub(crate) const KEPT_LARGE_ROWS: usize = 1 << 11;
 
 /// A request's place in the order of the trail.
 pub(crate) type Number = u64;
@@ -26,6 +26,22 @@ pub(crate) type Name = [u8; 16];
 pub(crate) fn name_of(bytes: &[u8]) -> Name {
     let hash = blake3::hash(bytes);
     std::array::from_fn(|index| hash.as_bytes()[index])
+}
+
+/// Maps `items`, and keeps their order, but does the work in the order of their ids. That is the order
+/// of the scratch files, so asking the office about each costs a read for each block, not each item.
+pub fn map_by_id<T, K: Ord, R>(
+    items: &[T],
+    id: impl Fn(&T) -> K,
+    mut work: impl FnMut(&T) -> R,
+) -> Vec<R> {
+    let mut order = Vec::from_iter(items.iter().map(id).zip(0..));
+    order.sort_unstable();
+    let mut results = Vec::from_iter(items.iter().map(|_| None));
+    for (_, place) in order {
+        results[place] = Some(work(&items[place]));
+    }
+    results.into_iter().flatten().collect()
 }
 
 /// A list of identifiers in [`Taken`].

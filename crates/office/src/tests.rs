@@ -81,7 +81,7 @@ fn the_rest_of_a_list_whose_first_part_waits_is_not_ruled_on_alone() {
     let event = |action| registry_event(action, "ann", "opt-out");
     office.note(event(Action::RegistryListReceived));
     let joined = event(Action::RegistryJoined).about(part);
-    let Ok(Ruling::Draft(id)) = office.rule("ann", None, Patients::of(&joined), true) else {
+    let Ok(Ruling::Draft(id)) = office.rule("ann", None, Patients::of(&joined), true, None) else {
         panic!("no draft was made");
     };
     assert!(!office.is_drafted_in_part("opt-out"));

@@ -56,7 +56,7 @@ impl Timeline {
         }
     }
 
-    fn see(&mut self, state: State, now: Instant) {
+    pub(super) fn see(&mut self, state: State, now: Instant) {
         if state >= State::Fenced {
             self.fenced.get_or_insert(now);
         }
@@ -67,7 +67,7 @@ impl Timeline {
     }
 
     /// Takes in one erasure of a lookup's reply, in which no time is later than `newest_ms`.
-    fn see_in_full(&mut self, erasure: &Erasure, newest_ms: u64, now: Instant) {
+    pub(super) fn see_in_full(&mut self, erasure: &Erasure, newest_ms: u64, now: Instant) {
         // No route waits for a purge, so we count back from the reply by the ledger's clock.
         if let Some(purged_at) = erasure.purged_at {
             let earlier = Duration::from_millis(newest_ms.saturating_sub(purged_at.0));
@@ -91,7 +91,7 @@ impl Timeline {
 
     /// If the ledger fenced this erasure no later than the `witness`, then it was fenced by the
     /// time that we saw the witness fenced.
-    fn share_fence(&mut self, witness: &Self) {
+    pub(super) fn share_fence(&mut self, witness: &Self) {
         if let (Some(own_ms), Some(witness_ms)) = (self.fenced_at_ms, witness.fenced_at_ms)
             && own_ms <= witness_ms
         {
@@ -103,8 +103,8 @@ impl Timeline {
 /// One scenario's erasures. They are known by their index in `patients`.
 pub(super) struct Erasures<'a> {
     pub patients: &'a [Held],
-    timelines: RefCell<Vec<Option<Timeline>>>,
-    violations: &'a Violations,
+    pub timelines: RefCell<Vec<Option<Timeline>>>,
+    pub violations: &'a Violations,
     pub following: Following,
     pub patience: Duration,
     /// Changes with every acknowledgement.
@@ -184,7 +184,7 @@ impl<'a> Erasures<'a> {
         _ = self.any_fenced.subscribe().wait_for(|&fenced| fenced).await;
     }
 
-    fn announce(&self, seen: State) {
+    pub(super) fn announce(&self, seen: State) {
         if seen >= State::Fenced && !*self.any_fenced.borrow() {
             self.any_fenced.send_replace(true);
         }

@@ -13,6 +13,7 @@ mod erasures;
 mod faults;
 mod following;
 mod links;
+mod lists;
 mod machines;
 mod measure;
 mod people;
@@ -71,6 +72,10 @@ pub struct Settings {
     /// slows the leading hub, so turn it on only to compare with a release whose lookups cannot
     /// wait. journal/timing-without-polling.md has the difference.
     pub poll: bool,
+    /// Whether a storm gets a receipt and a status for each erasure even where the site could take it as
+    /// one list. That is slower, so turn it on only to time those routes, or to compare with a release that
+    /// has no lists. journal/a-list-is-one-object.md has the difference.
+    pub no_lists: bool,
     /// How long any one step may take.
     pub patience: Duration,
 }
@@ -102,6 +107,8 @@ struct Bench<'a> {
     questions: Arc<Questions>,
     test_set: TestSet,
     following: Following,
+    /// Whether a storm is sent and followed as a list.
+    lists: bool,
 }
 
 /// Loads the federation, runs the scenarios, and then times a full retrain.
@@ -132,6 +139,9 @@ pub async fn run(
         true => Following::Polling,
         false => Following::best_for(sites.first().context("the federation has no site")?).await?,
     };
+    let lists = following == Following::Waiting
+        && !settings.no_lists
+        && lists::are_offered(&sites[0]).await?;
     let bench = Bench {
         settings,
         cluster,
@@ -141,6 +151,7 @@ pub async fn run(
         questions,
         test_set,
         following,
+        lists,
     };
     match cluster {
         Some(cluster) => cluster.watching(bench.run(observer)).await,

@@ -15,6 +15,7 @@ use super::checks::{self, Provenance};
 use super::erasures::{Erasures, Timeline};
 use super::faults::{Faults, Turn};
 use super::links::{Meters, NetworkUse, let_links_drain};
+use super::lists::FollowedList;
 use super::promises::{Promise, Violations};
 use super::report::{Accuracy, Arrivals, Outcome, Predictions, Spread};
 use super::traffic::{Sample, Traffic};
@@ -107,11 +108,11 @@ impl ScenarioRun<'_> {
         let (cpu_before, meters_before) = (bench.cpu(), Meters::read(bench.cluster));
         let (began, over) = (Instant::now(), &Cell::new(false));
         let erase = async {
-            let ((), faults) = try_join!(self.erase(&traffic), self.inflict_faults())?;
+            let (lists, faults) = try_join!(self.erase(&traffic), self.inflict_faults())?;
             over.set(true);
-            Ok((Instant::now(), Meters::read(bench.cluster), faults))
+            Ok((Instant::now(), Meters::read(bench.cluster), faults, lists))
         };
-        let ((ended, meters_ended, faults), arrivals, aurocs, peak_bytes) = try_join!(
+        let ((ended, meters_ended, faults, lists), arrivals, aurocs, peak_bytes) = try_join!(
             erase,
             bench.admit(up, over),
             bench.sample_accuracy(judged, &self.erasures, over),
@@ -123,6 +124,9 @@ impl ScenarioRun<'_> {
         let after = bench.settle().await?;
         let network = NetworkUse::of(&meters_before, &meters_ended, &Meters::read(bench.cluster));
 
+        for list in &lists {
+            self.erasures.check_list(&bench.sites[0], list).await?;
+        }
         let timelines = self.erasures.timelines();
         let versions = self.check(&timelines, &samples).await?;
         let certificates = match (self.scenario, bench.cluster) {
@@ -222,13 +226,15 @@ impl ScenarioRun<'_> {
         }
     }
 
-    /// Sends the requests, with a storm's fault, and returns when all are complete.
-    async fn erase(&self, traffic: &Traffic) -> Result<()> {
+    /// Sends the requests, with a storm's fault, and returns when all are complete. The erasures of the
+    /// lists that it returns have yet to be checked.
+    async fn erase(&self, traffic: &Traffic) -> Result<Vec<FollowedList>> {
         let Self {
             bench, erasures, ..
         } = self;
         if let Some(faults) = &self.faults {
-            return self.trickle(faults.duration()).await;
+            self.trickle(faults.duration()).await?;
+            return Ok(Vec::new());
         }
         let office = &bench.sites[0];
         let storm = || erasures.send(office, erasures.all(), Instant::now());
@@ -249,6 +255,14 @@ impl ScenarioRun<'_> {
                 }
             }
             (Scenario::Trickle, _) => self.trickle(bench.settings.trickle).await?,
+            (Scenario::HubKilled, _) if bench.lists => {
+                let leader = cluster()?.leader().await?;
+                let sent = erasures.send_lists(office).await?;
+                cluster()?.kill(&leader);
+                let lists = erasures.follow_lists(office, sent).await?;
+                cluster()?.start(&leader)?;
+                return Ok(lists);
+            }
             (Scenario::HubKilled, _) => {
                 let leader = cluster()?.leader().await?;
                 storm().await?;
@@ -277,10 +291,15 @@ impl ScenarioRun<'_> {
                 if scenario == Scenario::Bursts {
                     traffic.burst();
                 }
+                if bench.lists {
+                    let sent = erasures.send_lists(office).await?;
+                    return erasures.follow_lists(office, sent).await;
+                }
                 storm().await?;
             }
         }
-        erasures.watch(office, |_| true).await
+        erasures.watch(office, |_| true).await?;
+        Ok(Vec::new())
     }
 }
 

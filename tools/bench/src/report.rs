@@ -58,6 +58,8 @@ pub(super) struct Setting {
     predictions_a_second: u32,
     arrivals_a_second: u32,
     following: Following,
+    /// Whether storms were sent and followed as lists.
+    lists: bool,
     network: Option<NetworkSetting>,
     cores: Option<usize>,
 }
@@ -89,6 +91,7 @@ impl Setting {
             predictions_a_second: bench.settings.predictions_a_second,
             arrivals_a_second: bench.settings.arrivals_a_second,
             following: bench.following,
+            lists: bench.lists,
             network: network.map(|network| network.conditions().into()),
             cores: std::thread::available_parallelism().ok().map(usize::from),
         }

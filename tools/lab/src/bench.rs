@@ -63,6 +63,9 @@ pub struct Args {
     /// it to compare with an older release, whose lookups cannot wait
     #[arg(long)]
     poll: bool,
+    /// Send a storm to /v1/erasures and look up each erasure, instead of following it as one list
+    #[arg(long)]
+    no_lists: bool,
     /// Give up when a step makes no progress for this long
     #[arg(long, default_value = "10m", value_parser = humantime::parse_duration)]
     patience: Duration,
@@ -277,6 +280,7 @@ async fn measure(args: Args, spec: Spec, network: Option<Network>) -> Result<()>
         arrivals_a_second: args.arrivals,
         held_out: args.held_out,
         poll: args.poll,
+        no_lists: args.no_lists,
         patience: args.patience,
     };
     let narrator = Narrator(progress::bar("records loaded", Some(population.records)));

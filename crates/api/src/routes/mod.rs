@@ -5,6 +5,7 @@ mod cds;
 mod charts;
 mod decisions;
 pub mod drafts;
+mod erasure_lists;
 pub mod erasures;
 mod export;
 mod export_lines;
@@ -59,7 +60,7 @@ pub fn lanes() -> Vec<(Lane, OpenApiRouter<App>)> {
         lane!(&[Load], 256 => records::load, records::load_stays, systems::use_systems),
         lane!(&[Load, Index, Erase], 256 => links::link, charts::assert_charts, links::withdraw),
         // A storm may come as thousands of single requests, each waiting to be complete.
-        lane!(&[Erase], 8192 => asking::erase),
+        lane!(&[Erase], 8192 => asking::erase, erasure_lists::send_erasure_list),
         lane!(&[Erase], 256 => preview::preview, drafts::approve, drafts::cancel),
         lane!(&[Erase], 256 => stays::erase_stays, stays::preview_stays),
         lane!(&[Erase], 4 => retention::preview_retention, retention::set_retention),
@@ -67,6 +68,7 @@ pub fn lanes() -> Vec<(Lane, OpenApiRouter<App>)> {
         lane!(&[Erase], 4 => decisions::approve_many, decisions::cancel_many),
         lane!(&[Erase, Audit], 2048 =>
             erasures::list, erasures::addenda, erasures::erasure, erasures::lookup, preview::find,
+            erasure_lists::erasure_list, erasure_lists::erasures_of_list,
             drafts::list, drafts::draft,
             records::placements, records::missing,
             lineage::version, lineage::contribution, lineage::shards, lineage::chain,

@@ -292,7 +292,7 @@ async fn erase_old_stays(app: &App) -> Result<Option<String>> {
                 let wait = Some((Stage::Fenced, FENCE_PATIENCE));
                 app.site.lookup_after(batch, wait).await?;
             }
-            Err(Refusal::ApprovalRequired(_)) => {}
+            Err(Refusal::ApprovalRequired(..)) => {}
             Err(refusal) => return Err(refusal),
         }
     }

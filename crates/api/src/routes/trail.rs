@@ -168,7 +168,7 @@ async fn catch_up(app: &App) -> Result<Option<TrailMark>> {
 fn prepare_for_reader(event: &mut Event) {
     event.was_searched = false;
     (event.precedes_check, event.link_call, event.witnessed) = (false, None, None);
-    (event.is_logged, event.unmeant) = Default::default();
+    (event.is_logged, event.unmeant, event.reach) = Default::default();
     // The ids themselves show this, so it is not stored, and the events of earlier releases get it too.
     let stays = event.pseudonyms.iter().filter(|id| id.is_stay()).count();
     event.stays = (stays > 0).then_some(stays as u64);

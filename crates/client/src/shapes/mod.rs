@@ -3,6 +3,7 @@
 
 mod addenda;
 mod decisions;
+mod erasure_lists;
 mod export;
 mod link_call;
 mod links;
@@ -30,6 +31,7 @@ use utoipa::ToSchema;
 
 pub use self::addenda::Addendum;
 pub use self::decisions::*;
+pub use self::erasure_lists::*;
 pub use self::export::*;
 pub use self::link_call::*;
 pub use self::links::*;
@@ -81,6 +83,9 @@ pub struct Problem {
     /// The draft that a list became, if it needs a second person's approval.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub draft: Option<String>,
+    /// The id of that list, by which `/v1/erasure-lists` follows it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub list: Option<String>,
 }
 
 /// What became of the rows of a load, now durable.

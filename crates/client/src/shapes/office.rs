@@ -379,6 +379,10 @@ pub struct Event {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[schema(ignore, value_type = Vec<String>)]
     pub unmeant: Vec<Pseudonym>,
+    /// Whom the list of a request or of a draft found, if it was counted. No reply has this either.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(ignore, value_type = Option<Object>)]
+    pub reach: Option<Box<super::ListReach>>,
     /// More, in words.
     pub detail: Option<String>,
     /// The patients, by the ids that their erasures have or would have.
@@ -441,6 +445,7 @@ impl Event {
             witnessed: None,
             is_logged: false,
             unmeant: Vec::new(),
+            reach: None,
             asked_at_site: None,
             since: None,
             detail: None,

@@ -160,6 +160,7 @@ async fn each_route_admits_only_its_roles() {
             "POST /v1/drafts/cancel",
             "POST /v1/drafts/{id}/approve",
             "POST /v1/drafts/{id}/cancel",
+            "POST /v1/erasure-lists",
             "POST /v1/erasures",
             "POST /v1/erasures/preview",
             "POST /v1/erasures/stays",

@@ -130,7 +130,7 @@ impl Taking {
     ) -> Result<()> {
         let draft = match patiently(|| self.ask(&newcomers, draft_only)).await {
             Ok(()) => None,
-            Err(Refusal::ApprovalRequired(draft)) => Some(draft),
+            Err(Refusal::ApprovalRequired(draft, _)) => Some(draft),
             Err(refusal) => return Err(refusal),
         };
         let joined = Event {
