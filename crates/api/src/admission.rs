@@ -44,8 +44,9 @@ impl Pass {
     /// Takes room for a reply that shows these erasures, each with all the requests for it.
     pub async fn make_room_for(&self, erasures: &[Option<ErasureStatus>]) -> Result<()> {
         let mut bytes = 0;
-        for erasure in erasures.iter().flatten() {
-            for request in self.app.office.requests(erasure.pseudonym) {
+        let ids = erasures.iter().flatten().map(|erasure| erasure.pseudonym);
+        for id in tamsin_office::in_file_order(ids) {
+            for request in self.app.office.requests(id) {
                 let texts = [
                     request.reference,
                     Some(request.requested_by),

@@ -15,7 +15,7 @@ use tamsin_tables::{Map, Scratch, Set};
 use tokio::sync::watch;
 
 use crate::replicas::{Urgency, is_original};
-use crate::taken::{KEPT_SMALL_ROWS, Name, name_of};
+use crate::taken::{KEPT_SMALL_ROWS, Name, map_by_id, name_of};
 use crate::writer::Task;
 use crate::{Office, Patients, lock};
 
@@ -296,16 +296,17 @@ impl Office {
             .iter()
             .filter(|item| item.is_held && !item.pseudonym.is_stay());
         self.draft_duplicates_of(held.map(|item| item.pseudonym).collect());
-        for item in items {
+        let lines_of = |item: &TrailItem| {
             let held = item.is_held && !lock(&self.chronicle).patients.contains(&item.pseudonym);
             let asked_at = item.asked_at;
             let taken = (asked_at == own)
                 .then(|| self.line_of_own(item, lead_ms, &tag_of))
                 .flatten();
-            for line in [taken, held.then_some(Line::Held { asked_at })]
-                .into_iter()
-                .flatten()
-            {
+            [taken, held.then_some(Line::Held { asked_at })]
+        };
+        let lacking = map_by_id(items, |item| item.pseudonym, lines_of);
+        for (item, lacking) in items.iter().zip(lacking) {
+            for line in lacking.into_iter().flatten() {
                 let shared = lines.entry((item.accepted_ms, line)).or_default();
                 shared.push(item.pseudonym);
             }

@@ -57,7 +57,7 @@ pub use retention::{batch_reference, is_batch, limit_event};
 pub use reviewed::Reviewed;
 pub use sent_lists::{ListId, SentList};
 use spending::Spending;
-pub use taken::map_by_id;
+pub use taken::{in_file_order, map_by_id};
 pub use tamsin_client::shapes::{Action, Event};
 use tamsin_client::shapes::{Allowance, ListReach, Request, Timestamp};
 use tamsin_node::Approval;
@@ -337,6 +337,7 @@ impl Office {
         who: &str,
         ids: impl Iterator<Item = Pseudonym>,
     ) -> BTreeSet<Option<String>> {
+        let ids = in_file_order(ids);
         let taken = &lock(&self.register).taken;
         let numbers = BTreeSet::from_iter(ids.flat_map(|id| taken.numbers_of(id)));
         let requests = numbers.into_iter().map(|number| taken.request(number));

@@ -12,7 +12,7 @@ use crate::duplicates::Duplicates;
 use crate::registries::Registries;
 use crate::retention::LimitInForce;
 use crate::sent_lists::SentLists;
-use crate::taken::{KEPT_SMALL_ROWS, Name, Number, Taken, name_of};
+use crate::taken::{KEPT_SMALL_ROWS, Name, Number, Taken, in_file_order, name_of};
 use crate::{Patients, Unread};
 
 /// A list that needed a second person.
@@ -292,7 +292,7 @@ impl Register {
     fn new_among(&self, list: &[Pseudonym]) -> HashSet<Pseudonym> {
         let is_new =
             |each: &Pseudonym| !self.taken.concerns(*each) || self.uncounted.contains(each);
-        list.iter().copied().filter(is_new).collect()
+        in_file_order(list.iter().copied()).filter(is_new).collect()
     }
 
     /// Ids follow the clock, so that a site restored from a backup does not use one again.

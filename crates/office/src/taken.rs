@@ -28,8 +28,15 @@ pub(crate) fn name_of(bytes: &[u8]) -> Name {
     std::array::from_fn(|index| hash.as_bytes()[index])
 }
 
-/// Maps `items`, and keeps their order, but does the work in the order of their ids. That is the order
-/// of the scratch files, so asking the office about each costs a read for each block, not each item.
+/// In this order, asking the office about a long list costs a read for each block of its scratch files,
+/// and not for each identifier.
+pub fn in_file_order(ids: impl IntoIterator<Item = Pseudonym>) -> std::vec::IntoIter<Pseudonym> {
+    let mut ids = Vec::from_iter(ids);
+    ids.sort_unstable();
+    ids.into_iter()
+}
+
+/// Maps `items`, and keeps their order, but does the work [in the order of their ids](in_file_order).
 pub fn map_by_id<T, K: Ord, R>(
     items: &[T],
     id: impl Fn(&T) -> K,
@@ -171,10 +178,7 @@ impl Taken {
 
     fn attribute(&mut self, ids: &[Pseudonym], number: Number) {
         let (request, mut repeats) = (self.row(number), HashMap::new());
-        // In the order of the scratch files, a long list costs a read for each block, not each identifier.
-        let mut ids = ids.to_vec();
-        ids.sort_unstable();
-        for id in ids {
+        for id in in_file_order(ids.iter().copied()) {
             let mut numbers = self.numbers_of(id);
             let is_repeated = |&earlier: &Number| {
                 *repeats.entry(earlier).or_insert_with(|| {
