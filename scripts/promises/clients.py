@@ -43,7 +43,7 @@ class Clients(Federation):
         self.charts = {site: {} for site in [*SITES, NEWCOMER]}  # patient -> revision
         self.loading = {site: threading.Lock() for site in self.charts}
         self.office, self.is_open, self.under_way = threading.Condition(), True, 0
-        self.imported = []
+        self.imported, self.whole_lists = [], []
         self.stock, self.asked, self.cases, self.leader = [], [], itertools.count(), HUBS[0]
         self.stories = [name.removeprefix("story_") for name in dir(self) if name.startswith("story_")]
         self.traced, self.untraced = {}, {site: [] for site in self.charts}
@@ -172,6 +172,30 @@ class Clients(Federation):
 
     def story_storm(self, rng, who):
         self.erase(rng, who, self.take(rng, 15), sites=[site for site in self.members if site not in LIMITED][:2])
+
+    def story_whole_list(self, rng, who):
+        """A list that is one object. It names somebody twice and has a stranger, and is sent again or overlapped by another. An earlier list is read too."""
+        self.learn_ids(rng, stranger := self.invent(rng.choice(SITES)))
+        patients, sites = self.take(rng, 4) + stranger, [site for site in self.members if site not in LIMITED]
+        self.asked += patients
+        first = {"patient_ids": patients + patients[:1], "reference": f"case-{next(self.cases)}"}
+        for body in [first, rng.choice([first, {"patient_ids": patients[:1:-1], "reference": f"case-{next(self.cases)}"}])]:
+            sent = self.anywhere(rng, "erase", "/v1/erasure-lists" + rng.choice(["", "?wait=fenced", "?wait=complete"]), body, sites, who=who, timeout=2,
+                                 keep=lambda text: {"erasures": [], "list": json.loads(text)})
+            if sent["status"] == 202:
+                self.whole_lists.append(sent)
+                self.read_list(sent, rng.choice(["", "?wait=fenced", "?wait=complete"]))
+                sites = rng.choice([sites, [sent["site"]]])
+        if self.whole_lists:
+            self.read_list(rng.choice(self.whole_lists))
+
+    def read_list(self, sent: dict, wait: str = "") -> None:
+        """Asks for the counts of a list that was acknowledged, and then for its erasures."""
+        site, path, patients = sent["site"], f"/v1/erasure-lists/{sent['got']['list']['id']}", sent["patient_ids"]
+        counts = self.call("list", site, path + wait, timeout=2, keep=lambda text: {"list": json.loads(text)}, patient_ids=patients,
+                           sender=sent["who"], reference=sent["reference"], sent={"t0": sent["t0"], "t1": sent["t1"]})
+        if counts["status"] == 200 and all(patient in self.ids for patient in patients):
+            self.call("page", site, path + "/erasures", ids=[self.ids[patient] for patient in patients])
 
     def story_load_races(self, rng, who):
         self.learn_ids(rng, new := self.invent(site := rng.choice(self.members)))

@@ -224,7 +224,7 @@ class History:
 
     def follow_states(self):
         """Every statement about an erasure, as (event, patient, what was said), and when each state was first reported."""
-        self.said = [(e, self.patient[id], r) for e in self.ok("lookup") for id, r in zip(e["ids"], e["got"]["erasures"])]
+        self.said = [(e, self.patient[id], r) for e in self.ok("lookup", "page") for id, r in zip(e["ids"], e["got"]["erasures"])]
         self.said += [(e, self.patient[r["id"]], r) for e in self.ok("erase", "approve", "link") for r in e["got"].get("erasures", [])]
         self.said += [(e, self.patient[e["id"]], e["got"] | {"state": "complete"}) for e in self.ok("certificate")]
         self.reached, self.fenced, self.purged, self.complete = Earliest(), Earliest(), Earliest(), Earliest()
@@ -659,7 +659,7 @@ def trail_kept(h):
         recovered = {id for line in e["got"] if line["action"] == "request_recovered" for id in line["pseudonyms"]}
         for asked in h.ok("erase"):
             if asked["site"] == e["site"] and asked["t1"] < e["t0"]:
-                id, lost = asked["got"]["erasures"][0]["id"], h.lost_disk(e["site"], asked["t0"], e["t1"])
+                id, lost = (asked["got"]["erasures"] or [{"id": h.id.get(asked["patient_ids"][0])}])[0]["id"], h.lost_disk(e["site"], asked["t0"], e["t1"])
                 yield (asked["who"], asked.get("reference"), id) in lines or lost and (h.gap_covers(e, asked) or id in recovered), e, f"it lacks the request on line {asked['line']}"
 
 @promise(49)

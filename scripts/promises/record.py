@@ -274,6 +274,9 @@ class Run(RestoringScenes, LastingScenes, ChartStories, OverlappingScenes, Servi
             found = self.insist("lookup", site, "/v1/erasures/lookup", {"ids": [self.ids[patient] for patient in self.names]}, timeout=30)
             self.load(site, list(self.charts[site]))
             self.insist("drafts", site, "/v1/drafts"), self.read_trail(site), self.read_export(site)
+        for sent in self.whole_lists:
+            if sent["site"] in self.members:
+                self.read_list(sent)
         waiting = self.read_waiting_charts(found["got"]["erasures"])
         self.settle("settled" if NEWCOMER in self.members else "model")
         for site in self.members:

@@ -5,6 +5,7 @@ import sys
 # Importing these adds their judges and their lies to the lists.
 import judge_keepers  # noqa: F401
 import judge_lasting  # noqa: F401
+import judge_lists  # noqa: F401
 import judge_persons  # noqa: F401
 import judge_refusing  # noqa: F401
 import judge_restoring  # noqa: F401
