@@ -6,7 +6,7 @@ import { notFoundHint } from "./erasure.js";
 import { follow, followDraft, requestCells, rowAndId } from "./follow.js";
 import { listFields, owner, preview, send } from "./list.js";
 import { largeShare, shares, unmatched } from "./reach.js";
-import { receiptsButton } from "./receipts.js";
+import { IDS_PER_LOOKUP, receiptsButton } from "./receipts.js";
 import { retentionPage } from "./retention.js";
 import { attempt, hospitalName } from "./site.js";
 import { stayPage } from "./stay.js";
@@ -167,15 +167,18 @@ const placements = (patients) => patients.length > 0 && fold("Technical details"
 function confirmation(page, patients, needsApproval) {
   const message = h("p.error", { role: "alert" });
   const onclick = attempt(message, async () => {
+    // A long list is followed by its counts, so it needs no receipt for each patient.
+    const path = patients.length > IDS_PER_LOOKUP ? "/v1/erasure-lists" : "/v1/erasures";
+    let reply;
     try {
       // The site erases no linked identifier but these, whatever has been linked since the review.
       const reviewed = [...new Set(linksOf(patients).map(({ other }) => other.id))];
-      await send("/v1/erasures", patients, { reference: page.reference, reviewed, draft_only: needsApproval });
+      reply = await send(path, patients, { reference: page.reference, reviewed, draft_only: needsApproval });
     } catch (error) {
-      if (error.problem?.draft) return sent(page, (next) => followDraft(next, patients, error.problem.draft));
+      if (error.problem?.draft) return sent(page, (next) => followDraft(next, patients, error.problem.draft, error.problem.list));
       throw error;
     }
-    sent(page, (next) => follow(next, patients));
+    sent(page, (next) => follow(next, patients, reply.id));
   });
   const what = plural(patients.length, "patient");
   return h("section.card.confirm",

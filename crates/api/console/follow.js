@@ -10,7 +10,7 @@ export const rowAndId = ({ line, patient_id }) => [count(line), h("code", patien
 
 export const requestCells = (erasure, network) => [link(erasure.id), standingAndDelay(erasure, network), caseOf(erasure), askedBy(erasure)];
 
-export function followDraft(page, patients, draftId) {
+export function followDraft(page, patients, draftId, listId) {
   page.step(1, h("section.card.draft.stack.narrow",
     h("div.heading", h("h2", "Waiting for a second person"), draftMark()),
     h("p", "Nothing has been erased because of this draft, and no deadline runs. Ask a colleague who may erase to approve the list under Drafts. " +
@@ -18,7 +18,7 @@ export function followDraft(page, patients, draftId) {
     facts({ "Patients": count(patients.length), "Case reference": caseOf(page) }),
     h("p.note", "Once the list is approved, this page follows its requests. If you have closed it by then, review the same list again to see them."),
     h("div.actions", h("a.button", { href: "#drafts" }, "See the drafts"))));
-  awaitDecision(page.signal, draftId, patients, () => follow(page, patients), () =>
+  awaitDecision(page.signal, draftId, patients, () => follow(page, patients, listId), () =>
     page.step(1, callout("warn", "The draft is gone, and the list was not requested",
       h("p", "The audit trail says who cancelled it. You can send the list again."))));
 }
@@ -40,7 +40,14 @@ export function awaitDecision(signal, draftId, named, requested, dropped) {
   });
 }
 
-export function follow(page, patients) {
+/** A long list's counts, unless they have to be made from its erasures: if some are complete with more to do, or the site does not know it. */
+async function countsOf(listId) {
+  const list = await ask(`/v1/erasure-lists/${listId}`).catch((error) => (error.problem?.status === 404 ? null : Promise.reject(error)));
+  if (!list || list.with_drafts || list.unfinished) return null;
+  return { erased: list.erased, missing: list.not_found, open: list.total - list.states.complete, drafted: 0, awaited: list.waiting_for };
+}
+
+export function follow(page, patients, listId) {
   const summary = h("div", { role: "status" });
   const advice = h("div");
   const isOpen = (patient) => !isWhole(patient.erasure);
@@ -58,25 +65,34 @@ export function follow(page, patients) {
 
   // Open requests take turns, so that a blocked few do not hide the progress of the rest.
   let queue = patients;
+  let counts;
   keepFresh(page.signal, async () => {
-    const turn = queue.slice(0, IDS_PER_LOOKUP);
+    const isOver = counts?.open === 0 && list.visible().every((patient) => !patient.erasure || !isOpen(patient));
+    if (listId && patients.length > IDS_PER_LOOKUP && !isOver) counts = await countsOf(listId);
+    const turn = counts ? [] : queue.slice(0, IDS_PER_LOOKUP);
     // A closed request on the screen is asked about too, since a later link can give it a draft.
     const asked = [...new Set([...turn, ...list.visible()])];
     const [{ erasures }, fresh] = await Promise.all([ask("/v1/erasures/lookup", { ids: asked.map(({ id }) => id) }), ask("/v1/network")]);
     asked.forEach((patient, index) => (patient.erasure = erasures[index]));
     network = fresh;
     queue = [...new Set([...queue.slice(turn.length), ...asked])].filter(isOpen);
-    const [erased, missing] = ["erased", "not_found"].map((outcome) => patients.filter((patient) => !isOpen(patient) && patient.erasure.outcome === outcome).length);
-    const drafted = queue.filter((patient) => patient.erasure?.drafts?.length).length;
-    const awaited = [...new Set(queue.flatMap((patient) => patient.erasure?.waiting_for ?? []))];
+    const whole = (outcome) => patients.filter((patient) => !isOpen(patient) && patient.erasure.outcome === outcome).length;
+    const { erased, missing, open, drafted, awaited, hasMoreToDo } = counts ?? {
+      erased: whole("erased"),
+      missing: whole("not_found"),
+      open: queue.length,
+      drafted: queue.filter((patient) => patient.erasure?.drafts?.length).length,
+      awaited: [...new Set(queue.flatMap((patient) => patient.erasure?.waiting_for ?? []))],
+      hasMoreToDo: queue.some(({ erasure }) => erasure?.outcome),
+    };
     const words = [
-      `${count(erased)} of ${count(patients.length)} ${drafted || queue.some(({ erasure }) => erasure?.outcome) ? "wholly erased" : "erased"}`,
+      `${count(erased)} of ${count(patients.length)} ${drafted || hasMoreToDo ? "wholly erased" : "erased"}`,
       missing && `${count(missing)} held by nobody`,
-      queue.length - drafted && `${count(queue.length - drafted)} in progress`,
+      open - drafted && `${count(open - drafted)} in progress`,
       awaited.length && `waiting for ${hospitalNames(awaited)}`,
       drafted && `${count(drafted)} with a linked id in a draft`,
     ].filter(Boolean).join(", ");
-    show(summary, h("h2", words), meter(words, [["good", erased], ["warn", missing], ["empty", queue.length]]));
+    show(summary, h("h2", words), meter(words, [["good", erased], ["warn", missing], ["empty", open]]));
     show(advice, missing > 0 && callout("warn", `Nothing was erased for ${plural(missing, "identifier")} that nobody held`, notFoundHint()));
     list.draw();
   });

@@ -21,6 +21,7 @@ from tamsin.client import (
 )
 from tamsin.errors import ApprovalRequired, DraftsRefused, ListUnmatched, TamsinError, Unavailable
 from tamsin.learner import Learner, Slice
+from tamsin.lists import ErasureList
 from tamsin.reach import HospitalShare, ListReach
 from tamsin.registry import Departure, ListDifference, Registry
 
@@ -33,6 +34,7 @@ __all__ = [
     "Departure",
     "DraftsRefused",
     "Erasure",
+    "ErasureList",
     "Forecast",
     "HospitalShare",
     "Learner",

@@ -17,19 +17,17 @@ from dataclasses import dataclass, field
 from datetime import date, datetime, timedelta
 from pathlib import Path
 from typing import Any, Literal, Protocol
-from urllib.parse import urlencode
+from urllib.parse import quote, urlencode
 
 import requests
 
 from tamsin.arguments import listed, listed_ids, parts, plain, stated
 from tamsin.errors import ApprovalRequired, DraftsRefused, TamsinError, Unavailable
 from tamsin.frames import refuse_conflicts, table_of, whole_patients
+from tamsin.lists import STATES, ErasureList, State
 from tamsin.reach import ListReach
 from tamsin.registry import Registry
 
-State = Literal["accepted", "fenced", "complete"]
-
-_STATES: list[State] = ["accepted", "fenced", "complete"]
 _PARQUET = "application/vnd.apache.parquet"
 _MAX_DECISIONS = 500
 _MAX_IDS = 50_000
@@ -434,6 +432,72 @@ class Client:
             )
         return erasures
 
+    def erase_list(
+        self,
+        patient_ids: Sequence[str],
+        *,
+        reference: str | None = None,
+        reviewed: Iterable[str] | None = None,
+        with_reach: bool = False,
+        wait: State = "complete",
+        timeout: float = 600,
+    ) -> ErasureList:
+        """Like `erase` for up to 50,000 patients, but it fetches only the list's counts, which is much faster.
+
+        Sending the same list again is harmless, and gives the same id. `with_reach` first counts whom it finds.
+        """
+        _require_state(wait)
+        request = {"patient_ids": listed_ids(patient_ids, "patient_ids"), "reference": reference}
+        review = {} if reviewed is None else {"reviewed": listed_ids(reviewed, "reviewed")}
+        reply = self._call("POST", "/v1/erasure-lists", json={**request, **review, "with_reach": with_reach})
+        sent = ErasureList.of_reply(reply.json())
+        if not sent.has_reached(wait):
+            sent = self.wait_for_list(sent.id, state=wait, timeout=timeout)
+        if sent.not_found == sent.total > 1:
+            warnings.warn(
+                f"no hospital held any of these {sent.total} ids; `reach` gives the likely cause",
+                stacklevel=2,
+            )
+        return sent
+
+    def erasure_list(self, list_id: str) -> ErasureList:
+        """Where a list stands that this site took."""
+        return ErasureList.of_reply(self._call("GET", _list_route(list_id)).json())
+
+    def wait_for_list(self, list_id: str, *, state: State = "complete", timeout: float = 600) -> ErasureList:
+        """Like `wait`, for a whole list. It raises `ApprovalRequired` too while the list itself is a draft."""
+        _require_state(state)
+        deadline = time.monotonic() + timeout
+        for _ in _polls(timeout):
+            route, seconds = _list_route(list_id), max(deadline - time.monotonic(), _POLL_SECONDS)
+            try:
+                # The site holds its reply for up to 30 seconds, which may be longer than is left.
+                reply = self._call("GET", f"{route}?wait={state}", patience=0, timeout=min(seconds, 35))
+                found = ErasureList.of_reply(reply.json())
+            except Unavailable:
+                found = self.erasure_list(list_id)
+            if found.has_reached(state):
+                return found
+            if found.not_requested and not found.draft:
+                raise TamsinError(
+                    f"{found.not_requested} of {list_id} are not requested; send the list again"
+                )
+            is_undecided = found.undecided and found.states["complete"] + found.undecided == found.total
+            if found.not_requested or (is_undecided and not found.unfinished):
+                drafts = [found.draft] if found.not_requested and found.draft else found.drafts
+                reason = f"{list_id} stays open until somebody decides draft {' and draft '.join(drafts)}"
+                waiting = ApprovalRequired(reason, drafts)
+                waiting.list_id = list_id
+                raise waiting
+        raise TimeoutError(f"{list_id} is not yet {state}; waiting for {', '.join(found.waiting_for)}")
+
+    def erasures_of_list(self, list_id: str, offset: int = 0, limit: int = _MAX_IDS) -> list[Erasure | None]:
+        """A list's erasures in the order sent, with None for one that is not requested."""
+        reply = self._call(
+            "GET", f"{_list_route(list_id)}/erasures", params={"offset": offset, "limit": limit}
+        )
+        return [found and _erasure(found) for found in reply.json()["erasures"]]
+
     def _parts_need_approval(self, patients: Sequence[str]) -> bool:
         """Whether a list goes in several parts, and needs a second person as a whole."""
 
@@ -779,7 +843,9 @@ class Client:
             problem = reply.json() if is_problem else {}
             detail = problem.get("detail", f"HTTP {reply.status_code}")
             if "draft" in problem:
-                raise ApprovalRequired(detail, [problem["draft"]])
+                waiting = ApprovalRequired(detail, [problem["draft"]])
+                waiting.list_id = problem.get("list")
+                raise waiting
             if reply.status_code < 500:
                 refusal = TamsinError(detail)
                 if is_in_doubt and method != "GET" and options.get("params") != _CHECK_ONLY:
@@ -838,16 +904,20 @@ def _erasure(found: Any) -> Erasure:
     )
 
 
+def _list_route(list_id: str) -> str:
+    return f"/v1/erasure-lists/{quote(list_id, safe='')}"
+
+
 def _require_state(state: str) -> None:
-    if state not in _STATES:
-        raise ValueError(f"wait must be one of {', '.join(_STATES)}; nothing was requested")
+    if state not in STATES:
+        raise ValueError(f"wait must be one of {', '.join(STATES)}; nothing was requested")
 
 
 def _has_reached(erasure: Erasure, state: State) -> bool:
     has_open_addendum = any(addendum.state != "complete" for addendum in erasure.addenda)
     if state == "complete" and (erasure.unfinished or has_open_addendum):
         return False
-    return _STATES.index(erasure.state) >= _STATES.index(state)
+    return STATES.index(erasure.state) >= STATES.index(state)
 
 
 def _warnings(reply: Any) -> list[RiskWarning]:

@@ -30,6 +30,9 @@ class ApprovalRequired(TamsinError):
     `erasures` were then requested, and some stay fenced until the `drafts` are approved or cancelled.
     """
 
+    list_id: str | None = None
+    """From `erase_list`: the id by which `wait_for_list` follows the list once it is approved."""
+
     def __init__(self, reason: str, drafts: Sequence[str], erasures: Sequence[str] = ()) -> None:
         super().__init__(reason)
         self.draft = drafts[0]

@@ -45,6 +45,13 @@ pub struct HospitalShare {
 }
 
 impl ListReach {
+    /// That of a list which went in these `parts`.
+    pub fn sum(parts: impl IntoIterator<Item = Self>) -> Self {
+        let mut sum = Self::default();
+        parts.into_iter().for_each(|part| sum.add(part));
+        sum
+    }
+
     /// Adds the next part of a list that was reviewed in parts.
     pub fn add(&mut self, part: Self) {
         self.held += part.held;

@@ -3,6 +3,7 @@
 mod preview;
 mod stays;
 mod submitting;
+mod summary;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -15,7 +16,8 @@ use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tamsin_client::shapes::{
-    CERTIFICATES_MAX, EraseRequest, Erasure, IDS_MAX, ListReach, Outcome, State, hospital_label,
+    CERTIFICATES_MAX, EraseRequest, Erasure, IDS_MAX, ListReach, Outcome, Receipt, State,
+    hospital_label,
 };
 use tamsin_client::{Client, retry};
 use tamsin_protocol::Pseudonym;
@@ -45,12 +47,13 @@ const REQUESTS_AT_ONCE: usize = 4;
   tamsin erase net/site-1 MRN-0012345 --reference DSR-42 --certificates proofs/
   tamsin erase net/site-1 MRN-0012345 --stay V-7781
   tamsin erase net/site-1 --file registry.csv --dry-run
-  tamsin erase net/site-1 --file registry.csv --wait accepted")]
+  tamsin erase net/site-1 --file registry.csv --summary --wait accepted
+  tamsin erase net/site-1 --follow list-5f0c8e7a41d2b96330aa17c4e8d09b52")]
 pub struct Args {
     #[command(flatten)]
     target: Target,
     /// The patients' ids
-    #[arg(required_unless_present_any = ["file", "stays"])]
+    #[arg(required_unless_present_any = ["file", "stays", "follow"])]
     patients: Vec<String>,
     #[command(flatten)]
     list: ListFile,
@@ -82,9 +85,22 @@ pub struct Args {
     /// Save the certificate of each complete erasure in this folder, as ID.json
     #[arg(long, value_name = "DIR")]
     certificates: Option<PathBuf>,
+    /// Print the list's id and its counts, and no line for each erasure. Over 50,000 ids make several lists
+    #[arg(long, conflicts_with_all = ["stay", "stays", "dry_run", "certificates"])]
+    summary: bool,
+    /// Request nothing, but wait for a list that --summary has named, and print its counts. Repeat it for several
+    #[arg(long, value_name = "LIST", conflicts_with_all = ["patients", "file", "stay", "stays", "reference", "dry_run", "certificates"])]
+    follow: Vec<String>,
     /// Print the result as JSON
     #[arg(long)]
     json: bool,
+}
+
+impl Args {
+    /// Whether `patients` are a list, of which it is trouble if it matches nobody.
+    fn names_list(&self, patients: &[PatientId]) -> bool {
+        self.list.is_given() || patients.len() > 1
+    }
 }
 
 fn state() -> impl TypedValueParser<Value = State> {
@@ -100,6 +116,9 @@ pub async fn run(args: Args) -> Result<()> {
     }
     if !args.stay.is_empty() || args.stays.is_some() {
         return stays::run(&args).await;
+    }
+    if !args.follow.is_empty() {
+        return summary::follow_earlier(&args).await;
     }
     let site = args.target.any_site().await?;
     let patients = args.list.read(&args.patients, &args.target, &site).await;
@@ -120,27 +139,35 @@ pub async fn run(args: Args) -> Result<()> {
         preview::confirm(&patients, preview)?;
     }
     let reviewed = shown.as_ref().map(preview::linked_ids);
-    let (ids, found) = request(&site, &patients, reviewed.as_deref(), &args).await?;
-    follow(&site, &ids, found, &args).await
+    let reviewed = reviewed.as_deref();
+    if args.summary {
+        let send = async |part: &EraseRequest| site.send_erasure_list(part, State::Accepted).await;
+        let lists = request(&site, &patients, reviewed, &args, send).await?;
+        return summary::follow(&site, lists, &args).await;
+    }
+    let send = async |part: &EraseRequest| site.request_erasures(part, State::Accepted).await;
+    let replies = request(&site, &patients, reviewed, &args, send).await?;
+    let counts = replies
+        .iter()
+        .map(|reply| reply.reach.clone().unwrap_or_default());
+    let found = args.names_list(&patients).then(|| ListReach::sum(counts));
+    let receipts = Vec::from_iter(replies.into_iter().flat_map(|reply| reply.erasures));
+    follow(&site, &receipts, found, &args).await
 }
 
 /// Waits for erasures that were accepted, and reports them with what their list has `found`.
 async fn follow(
     site: &Client,
-    ids: &[Pseudonym],
+    receipts: &[Receipt],
     found: Option<ListReach>,
     args: &Args,
 ) -> Result<()> {
+    let ids = &Vec::from_iter(receipts.iter().map(|receipt| receipt.id));
     let is_for_person = crate::prompt::is_interactive() && io::stdout().is_terminal();
     let erasures = watch(site, ids, args.wait, args.timeout)
         .await
         .context("all were accepted, and go on")?;
-    // Names only make the report easier to read, so it does without them if it must.
-    let names = site
-        .status()
-        .await
-        .map(|status| status.names)
-        .unwrap_or_default();
+    let names = hospital_names(site).await;
 
     if args.json {
         let mut result = serde_json::json!({ "erasures": erasures });
@@ -162,8 +189,19 @@ async fn follow(
     }
     require_no_drafts(&erasures)?;
     require_reached(&erasures, &names, args.wait)?;
-    require_no_doubt(&erasures, &names)?;
-    let trouble = found.as_ref().and_then(reach::trouble);
+    require_no_doubt(in_doubt(&erasures), &names)?;
+    require_match(found.as_ref(), args)
+}
+
+/// Names only make a report easier to read, so it does without them if it must.
+async fn hospital_names(site: &Client) -> BTreeMap<String, String> {
+    let status = site.status().await;
+    status.map(|status| status.names).unwrap_or_default()
+}
+
+/// Fails if a list has `found` nobody, unless that is allowed.
+fn require_match(found: Option<&ListReach>, args: &Args) -> Result<()> {
+    let trouble = found.and_then(reach::trouble);
     match trouble.filter(|_| !args.allow_unmatched) {
         Some(trouble) => Err(Exit::NeedsAttention(trouble).into()),
         None => Ok(()),
@@ -173,7 +211,12 @@ async fn follow(
 /// Says how many of these `erasures` have found nobody, of a `total` that were requested.
 pub(super) fn warn_of_not_found(erasures: &[Erasure], total: usize) {
     let is_not_found = |erasure: &&Erasure| erasure.outcome == Some(Outcome::NotFound);
-    if let count @ 1.. = erasures.iter().filter(is_not_found).count() {
+    let count = erasures.iter().filter(is_not_found).count();
+    warn_of_not_found_count(count as u64, total as u64);
+}
+
+fn warn_of_not_found_count(count: u64, total: u64) {
+    if count > 0 {
         eprintln!(
             "warning: {count} of {total} NOT FOUND: no hospital held the identifier, so nothing was \
              removed. Check the spelling, and which hospital's number it is"
@@ -181,12 +224,16 @@ pub(super) fn warn_of_not_found(erasures: &[Erasure], total: usize) {
     }
 }
 
-/// Fails if a hospital may have records of a patient whose erasure is complete.
-fn require_no_doubt(erasures: &[Erasure], names: &BTreeMap<String, String>) -> Result<()> {
+/// The hospitals that may have records of a patient whose erasure is complete.
+fn in_doubt(erasures: &[Erasure]) -> BTreeSet<&String> {
     let unsure = erasures.iter().flat_map(|erasure| &erasure.unsure_sites);
     let addenda = erasures.iter().flat_map(|erasure| &erasure.addenda);
     let open = addenda.filter(|addendum| addendum.state < State::Complete);
-    let sites = BTreeSet::from_iter(unsure.chain(open.map(|addendum| &addendum.site)));
+    BTreeSet::from_iter(unsure.chain(open.map(|addendum| &addendum.site)))
+}
+
+/// Fails if there are any such `sites`.
+fn require_no_doubt(sites: BTreeSet<&String>, names: &BTreeMap<String, String>) -> Result<()> {
     if sites.is_empty() {
         return Ok(());
     }
@@ -200,32 +247,31 @@ fn require_no_doubt(erasures: &[Erasure], names: &BTreeMap<String, String>) -> R
 
 /// Fails if a linked identifier of anybody waits in a draft, and so is not being erased.
 pub(super) fn require_no_drafts(erasures: &[Erasure]) -> Result<()> {
-    let drafts = erasures.iter().flat_map(|erasure| &erasure.drafts);
-    let drafts: BTreeSet<&str> = drafts.map(String::as_str).collect();
+    wait_in_drafts(erasures.iter().flat_map(|each| &each.drafts).collect())
+}
+
+fn wait_in_drafts(drafts: BTreeSet<&String>) -> Result<()> {
     if drafts.is_empty() {
         return Ok(());
     }
     Err(Exit::NeedsAttention(format!(
         "linked identifiers of these patients are NOT erased. They wait as draft {}; see `tamsin \
          drafts show`",
-        Vec::from_iter(drafts).join(" and draft ")
+        Vec::from_iter(drafts.into_iter().cloned()).join(" and draft ")
     ))
     .into())
 }
 
-/// The ids of the erasures, once all are accepted, and for a list whom it has found. If the caller has `reviewed` the linked
-/// identifiers, no others are erased.
-async fn request(
+/// The replies to `send` for each part of the `patients`, once all are accepted. If the caller has
+/// `reviewed` the linked identifiers, no others are erased.
+async fn request<T>(
     site: &Client,
     patients: &[PatientId],
     reviewed: Option<&[Pseudonym]>,
     args: &Args,
-) -> Result<(Vec<Pseudonym>, Option<ListReach>)> {
-    let (mut ids, mut drafts, mut count) = (Vec::new(), Vec::new(), 0);
-    let (is_list, mut found) = (
-        args.list.is_given() || patients.len() > 1,
-        ListReach::default(),
-    );
+    send: impl AsyncFn(&EraseRequest) -> Result<T, tamsin_client::Error>,
+) -> Result<Vec<T>> {
+    let (mut replies, mut drafts, mut count) = (Vec::new(), Vec::new(), 0);
     let checked = preview::check_later_parts(site, patients, args.reference.as_deref()).await;
     checked.context("nothing was erased")?;
     let needs_approval = preview::parts_need_approval(site, patients).await;
@@ -236,14 +282,10 @@ async fn request(
             reference: args.reference.clone(),
             reviewed: reviewed.map(<[_]>::to_vec),
             draft_only,
-            with_reach: is_list,
+            with_reach: args.names_list(patients),
         };
-        let send = || site.request_erasures(&request, State::Accepted);
-        match submit(ids.len(), send).await? {
-            Submitted::Accepted(accepted, part) => {
-                ids.extend(accepted);
-                found.add(part.unwrap_or_default());
-            }
+        match submit(replies.len() * IDS_MAX, || send(&request)).await? {
+            Submitted::Accepted(reply) => replies.push(reply),
             Submitted::Draft(draft) => {
                 drafts.push(draft);
                 count += some.len();
@@ -252,7 +294,7 @@ async fn request(
         }
     }
     if drafts.is_empty() {
-        return Ok((ids, is_list.then_some(found)));
+        return Ok(replies);
     }
     Err(waits_for_approval(&drafts, count, args))
 }
@@ -360,11 +402,18 @@ fn require_reached(
                 .chain(&erasure.waiting_for)
         })
         .collect();
-    let (count, awaited) = (behind.len(), hospitals(awaited, names));
-    Err(Exit::TryAgain(format!(
+    Err(not_there(
+        behind.len() as u64,
+        wait,
+        &hospitals(awaited, names),
+    ))
+}
+
+fn not_there(count: u64, wait: State, awaited: &str) -> anyhow::Error {
+    Exit::TryAgain(format!(
         "{count} accepted but not yet {wait}; they go on by themselves, waiting for {awaited}"
     ))
-    .into())
+    .into()
 }
 
 /// The erasures, once each has reached `wanted` or awaits a decision, or the time is up.

@@ -1,7 +1,7 @@
 //! `tamsin erase --stay` and `--stays`.
 
 use anyhow::{Context, Result, bail, ensure};
-use tamsin_client::shapes::{EraseStays, Receipts, State, StayName, StaysPreview};
+use tamsin_client::shapes::{EraseStays, State, StayName, StaysPreview};
 use tamsin_client::{Client, retry};
 
 use super::{Args, Submitted, follow, submit, waits_for_approval};
@@ -27,15 +27,8 @@ pub async fn run(args: &Args) -> Result<()> {
         }
         crate::prompt::confirm("This cannot be undone. The patients' other stays remain.")?;
     }
-    let send = || async {
-        let erasures = site.erase_stays(&request, State::Accepted).await?;
-        Ok(Receipts {
-            erasures,
-            reach: None,
-        })
-    };
-    match submit(0, send).await? {
-        Submitted::Accepted(ids, _) => follow(&site, &ids, None, args).await,
+    match submit(0, || site.erase_stays(&request, State::Accepted)).await? {
+        Submitted::Accepted(receipts) => follow(&site, &receipts, None, args).await,
         Submitted::Draft(draft) => Err(waits_for_approval(&[draft], request.stays.len(), args)),
     }
 }

@@ -1,9 +1,7 @@
 //! Sending one request to erase, and saying no more of a failure than is known.
 
 use anyhow::{Context, Result};
-use tamsin_client::shapes::{ListReach, Receipts};
 use tamsin_client::{Error, retry_change};
-use tamsin_protocol::Pseudonym;
 
 use crate::exit::Exit;
 use crate::target::PATIENCE;
@@ -12,23 +10,20 @@ const UNKNOWN: &str = "not all erasures were confirmed, but they may have been c
     same; run this again, which is safe";
 
 /// What a site has made of a request.
-pub enum Submitted {
-    /// With the ids of the erasures, and what they found if the request asked for that.
-    Accepted(Vec<Pseudonym>, Option<ListReach>),
+pub enum Submitted<T> {
+    /// With its reply.
+    Accepted(T),
     /// With the id of the draft.
     Draft(String),
 }
 
 /// Calls `send` until its outcome is known. So many erasures of the same list were accepted `earlier`.
-pub async fn submit<F>(earlier: usize, send: impl Fn() -> F) -> Result<Submitted>
+pub async fn submit<T, F>(earlier: usize, send: impl Fn() -> F) -> Result<Submitted<T>>
 where
-    F: Future<Output = Result<Receipts, Error>>,
+    F: Future<Output = Result<T, Error>>,
 {
     let error = match retry_change(PATIENCE, send).await {
-        Ok(Receipts { erasures, reach }) => {
-            let ids = erasures.iter().map(|receipt| receipt.id).collect();
-            return Ok(Submitted::Accepted(ids, reach));
-        }
+        Ok(reply) => return Ok(Submitted::Accepted(reply)),
         Err(error) => error,
     };
     if let Some(draft) = error.draft() {
