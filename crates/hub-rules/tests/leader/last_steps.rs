@@ -9,7 +9,7 @@ use crate::unsourced_links::{limited, link};
 
 impl Script {
     /// Every hospital does its part for these erased charts, and for those that are set aside.
-    fn finish_charts(&mut self, charts: &[u8]) {
+    pub fn finish_charts(&mut self, charts: &[u8]) {
         for &chart in charts {
             let purges = vec![Attested {
                 pseudonyms: vec![id(chart)],
@@ -32,7 +32,7 @@ const OPEN: (Stage, bool) = (Stage::Fenced, false);
 const DONE: (Stage, bool) = (Stage::Complete, true);
 
 /// Chart 10 is erased, and chart 20 waits because it states no date of birth.
-fn with_likely_match() -> Script {
+pub fn with_likely_match() -> Script {
     let mut script = with_charts(&[(10, 50, &[1]), (20, UNSTATED, &[1])]);
     script.check_erasing(10, &[10], &[20]);
     script.finish_charts(&[10]);
