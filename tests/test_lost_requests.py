@@ -237,6 +237,8 @@ def test_a_mirror_alone_brings_back_another_hospitals_requests(
     net = with_mirror(federation(3, "--lease", "2s")).start()
     net.load("site-2", ["patient", "kept"])
     back_up(net, tmp_path)
+    # A hospital that the hubs have not heard since they started would keep the erasure open.
+    net.settle()
     # Site-1 neither takes the request nor holds the patient. With site-3 away, it must have saved a copy.
     net.kill("site-3")
     net.erase("site-2", ["patient"], "complete")
