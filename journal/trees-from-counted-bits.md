@@ -14,6 +14,13 @@ An earlier experiment had shown that resuming from the first tree that changes i
 The quantiles at which inputs are cut are found afresh by each run, from the hours that it has read. The scale under them is fixed. So nothing of an erased patient is left in either.
 The kernels are plain loops that are compiled for AVX-512, for AVX2 and for any processor, and a test compares the bits of all three.
 
+### A checkpoint that came again
+
+The first fault test with trees in one shard broke the promise `fenced` once in 1,130 checks: a checkpoint that a purge had named as retired served again a second later.
+Its patient had been held out for the score, so the replay gave the same bytes. A test then saw that happen in 3 of 40 erasures.
+The model owed her nothing, and a certificate allows for this. But nobody outside can tell it from a stale member, and it would happen in one erasure of ten.
+So we left the judge alone. A checkpoint of trees now has a sum of hashes of all its shard's stays, the held-out ones too, and its member does not. A Python learner in one shard can still give the same bytes again.
+
 ## Accuracy
 
 All figures are AUROC from the example `trees_gap`, and from `scripts/accuracy/trees_beside_lightgbm.py` for LightGBM. Seeds 1, 2, 3 and 11 chose the design and the settings. Seeds 12 and 13 chose nothing.

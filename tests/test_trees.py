@@ -56,6 +56,19 @@ def test_after_an_erasure_the_trees_are_those_of_the_other_patients(federation: 
     assert "gave the very checkpoint" in tamsin("audit", net.folder / "site-1")
 
 
+def test_no_checkpoint_comes_again_after_an_erasure_even_of_a_held_out_patient(federation: Founder) -> None:
+    """About one in twelve of these patients is held out, and the trees are the same without such a one."""
+    net = federation(1, *FLAGS, "--setting", "trees=2").start()
+    net.load("site-1", [f"P-{patient}" for patient in range(1200)])
+    seen = set()
+    for patient in range(40):
+        net.erase("site-1", [f"P-{patient}"], "complete")
+        net.settle()
+        (last,) = net.persist("site-1", "/v1/shards/0")["checkpoints"]
+        seen.add(last["checkpoint"])
+    assert len(seen) == 40
+
+
 def test_plan_knows_their_speed_and_says_when_they_are_worth_it(tmp_path: Path) -> None:
     plan = json.loads(tamsin("plan", "--learner", "trees", "--json"))
     assert plan["recommended"]["longest_wait_hours"] < 2 / 3600

@@ -17,6 +17,10 @@ pub trait Run: Send {
     /// may be none.
     fn read(&mut self, stays: Vec<Vec<Row>>);
 
+    /// Shows it a stay that is [held out](crate::worth::is_held_out). No member may owe anything to it.
+    /// A checkpoint may, so that one which that patient's erasure has retired does not come again.
+    fn note_held_out(&mut self, _stay: &[Row]) {}
+
     /// Says whom the next step draws on, through the slices or through its checkpoint. It changes no
     /// bit, and is for a run that sends them to another process and must answer for that.
     fn attribute(&mut self, _patients: &mut dyn Iterator<Item = Pseudonym>) {}

@@ -173,7 +173,7 @@ impl ShardRun {
         summaries().for_each(|patient| self.all.add(patient));
         self.newest = Content::of(summaries());
         self.slices_read += 1;
-        let (mut learned, mut held_out) = (Vec::new(), Vec::new());
+        let (mut learned, mut held_out) = (Vec::new(), Vec::<Vec<_>>::new());
         for patient in patients {
             let stays = patient.chart().stays.into_values();
             let rank = self.rank.as_mut().filter(|_| patient.summary.rows > 0);
@@ -184,6 +184,8 @@ impl ShardRun {
                 _ => learned.extend(stays),
             }
         }
+        let unseen = held_out.iter().flatten();
+        unseen.for_each(|stay: &Vec<_>| self.run.note_held_out(stay));
         if let Some(scorecard) = &mut self.scorecard {
             scorecard.read(&learned, held_out);
         }

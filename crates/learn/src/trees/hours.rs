@@ -48,10 +48,7 @@ impl Hours {
     }
 
     pub fn add(&mut self, stay: &[Row], features: &Features, settings: &Settings, arch: Arch) {
-        let first = stay.iter().filter(|row| row.is_measured());
-        let values = first.take(HOURS_HASHED).flat_map(Row::measurements);
-        let stay_key = (values.filter(|value| !value.is_nan()))
-            .fold(0, |key, value| mix(key, value.to_bits().into()));
+        let stay_key = key_of(stay);
         let choose = |row: &Row| {
             let is_septic = row.label?;
             self.records += 1;
@@ -94,6 +91,13 @@ impl Hours {
         }
         blocks
     }
+}
+
+/// A hash of how the stay begins.
+pub fn key_of(stay: &[Row]) -> u64 {
+    let first = stay.iter().filter(|row| row.is_measured());
+    let values = first.take(HOURS_HASHED).flat_map(Row::measurements);
+    (values.filter(|value| !value.is_nan())).fold(0, |key, value| mix(key, value.to_bits().into()))
 }
 
 fn quantiles(counts: &[u32; 256]) -> impl Iterator<Item = u8> {

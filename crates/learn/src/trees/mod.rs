@@ -88,9 +88,9 @@ impl Trees {
 
     /// How many records a checkpoint has learned from, whether any was septic, and its trees.
     fn export(&self, checkpoint: &[u8]) -> Result<(u64, bool, Vec<u8>), Error> {
-        let Some((records, &[is_septic @ (0 | 1), ref trees @ ..])) =
-            checkpoint.split_first_chunk()
-        else {
+        let parts =
+            (checkpoint.split_first_chunk::<8>()).and_then(|(_, it)| it.split_first_chunk());
+        let Some((records, &[is_septic @ (0 | 1), ref trees @ ..])) = parts else {
             return Err(Error::Malformed("trees: a checkpoint has no head".into()));
         };
         self.forest(trees)?;
@@ -98,9 +98,16 @@ impl Trees {
     }
 }
 
-fn checkpoint(records: u64, has_seen_sepsis: bool, forest: &Forest) -> Vec<u8> {
-    let septic = [u8::from(has_seen_sepsis)];
-    [&records.to_le_bytes()[..], &septic, &forest.encode()].concat()
+/// The `trace` is a sum of hashes of all the stays that a run was shown, which no member has. It makes the
+/// checkpoint differ after an erasure even if the trees do not, as when the patient was held out.
+fn checkpoint(trace: u64, records: u64, has_seen_sepsis: bool, forest: &Forest) -> Vec<u8> {
+    let head = [trace, records].map(u64::to_le_bytes);
+    [
+        head.as_flattened(),
+        &[u8::from(has_seen_sepsis)],
+        &forest.encode(),
+    ]
+    .concat()
 }
 
 /// A hash of two numbers, by the steps of SplitMix64.
@@ -118,7 +125,7 @@ impl Learner for Trees {
     }
 
     fn start(&self, _seed: Seed) -> Result<Vec<u8>, Error> {
-        Ok(checkpoint(0, false, &Forest::default()))
+        Ok(checkpoint(0, 0, false, &Forest::default()))
     }
 
     fn run(&self, slices: u32) -> Box<dyn Run> {
@@ -126,6 +133,7 @@ impl Learner for Trees {
             hours: Hours::new(&self.features),
             learner: self.clone(),
             slices_unread: slices,
+            trace: 0,
         })
     }
 
@@ -186,6 +194,12 @@ struct Training {
     learner: Trees,
     hours: Hours,
     slices_unread: u32,
+    trace: u64,
+}
+
+fn trace_of(stay: &[Row]) -> u64 {
+    let measured = stay.iter().filter(|row| row.is_measured()).count();
+    mix(hours::key_of(stay), measured as u64)
 }
 
 impl Run for Training {
@@ -197,16 +211,21 @@ impl Run for Training {
             ..
         } = &self.learner;
         for stay in stays {
+            self.trace = self.trace.wrapping_add(trace_of(&stay));
             self.hours.add(&stay, features, settings, *arch);
         }
         self.slices_unread = self.slices_unread.saturating_sub(1);
+    }
+
+    fn note_held_out(&mut self, stay: &[Row]) {
+        self.trace = self.trace.wrapping_add(trace_of(stay));
     }
 
     fn train(&mut self, before: Vec<u8>, seed: Seed, stop: &Stop) -> Result<Vec<u8>, Error> {
         let Self { learner, hours, .. } = &*self;
         learner.export(&before)?;
         if self.slices_unread > 0 {
-            return Ok(before);
+            return Ok(checkpoint(self.trace, 0, false, &Forest::default()));
         }
         let directions = Vec::from_iter(learner.features.directions());
         let seed = seed.into_iter().map(u64::from).fold(0, mix);
@@ -216,6 +235,11 @@ impl Run for Training {
             || boosting::boost(hours, &directions, &learner.settings, seed, stop),
         )?;
         let has_seen_sepsis = !hours.classes[1].keys.is_empty();
-        Ok(checkpoint(hours.records, has_seen_sepsis, &forest))
+        Ok(checkpoint(
+            self.trace,
+            hours.records,
+            has_seen_sepsis,
+            &forest,
+        ))
     }
 }

@@ -115,6 +115,25 @@ fn the_bits_depend_on_no_order_and_on_no_slices() {
 }
 
 #[test]
+fn a_held_out_stay_changes_every_checkpoint_and_no_member() {
+    let trees = trees(FEATURES, "trees=20").unwrap();
+    let train = |held_out: &[Vec<Row>]| {
+        let (mut run, mut tally) = (trees.run(2), trees.tally());
+        held_out.iter().for_each(|stay| run.note_held_out(stay));
+        let checkpoints = [0..10, 10..20].map(|seeds| {
+            run.read(stays(seeds));
+            run.train(trees.start([1; 32]).unwrap(), [2; 32], &Stop::default())
+                .unwrap()
+        });
+        tally.insert(0, &checkpoints[1]).unwrap();
+        (checkpoints, tally.parts([0; 32]))
+    };
+    let [(before, member), (after, successor)] = [30..32, 30..31].map(|it| train(&stays(it)));
+    assert!(before[0] != after[0] && before[1] != after[1]);
+    assert_eq!(member, successor);
+}
+
+#[test]
 fn hours_without_a_measurement_change_no_bit() {
     let trees = trees(FEATURES, "trees=20").unwrap();
     let mut sparse = stays(0..20);
@@ -187,7 +206,7 @@ fn the_checkpoint_and_the_risks_are_those_of_the_first_version() {
             Vec::from_iter(risks.iter().map(|&risk| risk as f32))
         ),
         (
-            "374b90c2c7b1ef4bbbdd563dcc3f53d118236b4dae2c10dc42468f20faccd25c",
+            "f187fe4e5e16413499b5fa49c8fb9d67c89ba16efe3b85491c044eef0f72abea",
             vec![0.010617647, 0.019650944, 0.37161946, 0.6857809]
         )
     );
@@ -299,8 +318,8 @@ fn a_damaged_checkpoint_is_refused() {
     let trees = trees(FEATURES, "trees=2").unwrap();
     let sound = trained(&trees, &[&stays(0..5)]);
     let mut unknown_input = sound.clone();
-    unknown_input[11] = 4;
-    for damaged in [&sound[..sound.len() - 1], &sound[..9], &[], &unknown_input] {
+    unknown_input[19] = 4;
+    for damaged in [&sound[..sound.len() - 1], &sound[..17], &[], &unknown_input] {
         assert!(matches!(
             trees.tally().insert(0, damaged),
             Err(Error::Malformed(_))
