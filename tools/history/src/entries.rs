@@ -10,7 +10,7 @@ use ed25519_dalek::Signature;
 use tamsin_protocol::{
     Attestation, Attested, Author, Claim, Commitment, Departure, Digest, Entry, ErasureRequest,
     Event, Genesis, Holding, LinkState, ListMark, LogIndex, Manifest, PatientLink, Position,
-    Pseudonym, Publication, ShardHead, SignedHead, SiteId, Slot, SlotChange, Tag, Work,
+    Pseudonym, Publication, ShardHead, SignedHead, SiteId, Slot, SlotChange, Tag, Vocabulary, Work,
 };
 use tamsin_transparency::{Hash, Head};
 
@@ -86,6 +86,7 @@ impl History {
     fn founding(&self) -> Entry {
         let mut events = vec![
             Event::Genesis(self.genesis.clone()),
+            Event::Vocabulary(Vocabulary::THIRD),
             Event::Survey,
             Event::Surveyed {
                 unheard: Vec::new(),

@@ -13,7 +13,7 @@ use tamsin_ledger::Ledger;
 use tamsin_node::HubConfig;
 use tamsin_proof::{ProofTask, Prover};
 use tamsin_protocol::{
-    Entry, RosterSnapshot, SignedHead, Signer, SiteId, SiteRoster, Stage, Wanted,
+    Entry, RosterDigests, RosterSnapshot, SignedHead, Signer, SiteId, SiteRoster, Stage, Wanted,
 };
 use tamsin_state::State;
 
@@ -30,8 +30,21 @@ pub struct Answers {
     pub certificate_median_ms: Option<f64>,
     /// The longest.
     pub certificate_max_ms: Option<f64>,
-    /// The processor time in which the leader's thread applies each of a storm's three entries, and
-    /// makes every status after it.
+    /// A storm.
+    #[serde(flatten)]
+    pub storm: Storm,
+    /// The time to get the digests of every roster just after it, as a new leader does for its welcomes.
+    pub digests_ms: f64,
+}
+
+/// What a storm's three entries cost: the requests, the version, and the fence with the attestations.
+#[derive(Default, Serialize)]
+pub struct Storm {
+    /// The time to apply each entry, by the clock.
+    pub storm_apply_ms: Vec<f64>,
+    /// The time to make every status after each.
+    pub storm_statuses_ms: Vec<f64>,
+    /// The processor time of the leader's thread for both.
     pub storm_cpu_ms: Vec<f64>,
     /// All of that, by the clock.
     pub storm_ms: f64,
@@ -46,12 +59,12 @@ pub(crate) async fn ask(config: &HubConfig, history: &History) -> Result<Answers
         state.apply(&Entry::from_bytes(&ledger.archived(log_index)?)?);
     }
     let times_ms = time_certificates(config, ledger, &state, history)?;
-    let (storm_cpu_ms, storm_ms) = time_storm(&mut state, history)?;
+    let storm = time_storm(&mut state, history)?;
     Ok(Answers {
         certificate_median_ms: times_ms.get(times_ms.len() / 2).copied(),
         certificate_max_ms: times_ms.last().copied(),
-        storm_cpu_ms,
-        storm_ms,
+        storm,
+        digests_ms: time_digests(&state)?,
     })
 }
 
@@ -97,21 +110,43 @@ fn roster_snapshot(config: &HubConfig, state: &State) -> Result<RosterSnapshot> 
     })
 }
 
-fn time_storm(state: &mut State, history: &History) -> Result<(Vec<f64>, f64)> {
+fn time_storm(state: &mut State, history: &History) -> Result<Storm> {
     let mut requests = history.shape.requests..history.shape.requests + history.shape.storm;
     let patients = requests.clone().map(|request| history.patient_of(request));
     let pseudonyms = Vec::from_iter(patients.map(pseudonym));
     let entries = history.erasures(requests.clone(), state.last_index() + 1);
-    let (start, mut cpu_ms) = (Instant::now(), Vec::new());
-    for entry in entries {
+    let mut storm = Storm::default();
+    for entry in &entries {
         let start_ms = thread_cpu_ms();
-        state.apply(&entry);
-        black_box(state.status_list(ASKER, &pseudonyms));
-        cpu_ms.push(thread_cpu_ms() - start_ms);
+        let apply_ms = time_ms(|| state.apply(entry));
+        let statuses_ms = time_ms(|| state.status_list(ASKER, &pseudonyms));
+        storm.storm_cpu_ms.push(thread_cpu_ms() - start_ms);
+        storm.storm_apply_ms.push(apply_ms);
+        storm.storm_statuses_ms.push(statuses_ms);
+        storm.storm_ms += apply_ms + statuses_ms;
     }
-    let time_ms = 1e3 * start.elapsed().as_secs_f64();
     requests.try_for_each(|request| check_completion(state, history, request))?;
-    Ok((cpu_ms, time_ms))
+    Ok(storm)
+}
+
+fn time_digests(state: &State) -> Result<f64> {
+    let digests_of = |site| state.erasures().roster_digests(site);
+    let all_ms = time_ms(|| Vec::from_iter(state.members().map(|(site, _)| digests_of(site))));
+    let mut expected = RosterDigests::default();
+    for listing in state.listings(ASKER) {
+        expected.toggle(listing);
+    }
+    ensure!(
+        digests_of(ASKER) == expected,
+        "the digests of {ASKER} are not those of its roster"
+    );
+    Ok(all_ms)
+}
+
+fn time_ms<T>(work: impl FnOnce() -> T) -> f64 {
+    let start = Instant::now();
+    black_box(work());
+    1e3 * start.elapsed().as_secs_f64()
 }
 
 fn thread_cpu_ms() -> f64 {

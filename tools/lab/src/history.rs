@@ -1,5 +1,7 @@
 //! `tamsin-lab history`.
 
+use std::path::PathBuf;
+
 use anyhow::Result;
 use tamsin_history::Shape;
 use tamsin_terminal::flags::count;
@@ -39,12 +41,23 @@ pub struct Args {
     /// How many more identifiers are erased at once at the end
     #[arg(long, default_value = "50k", value_parser = count)]
     storm: u64,
+    /// Move the hub's folder here at the end. It must be new, and on the same file system as TMPDIR
+    #[arg(long, value_name = "DIR")]
+    keep: Option<PathBuf>,
+    /// Write no history, and only time the certificates, the storm and the digests in a kept folder
+    #[arg(long, value_name = "DIR", exclusive = true)]
+    again: Option<PathBuf>,
     #[command(flatten)]
     program: Program,
 }
 
 #[tokio::main]
 pub async fn run(args: Args) -> Result<()> {
+    if let Some(dir) = &args.again {
+        let answers = tamsin_history::measure_again(dir).await?;
+        println!("{}", serde_json::to_string_pretty(&answers)?);
+        return Ok(());
+    }
     let shape = Shape {
         sites: args.sites,
         identifiers: args.identifiers,
@@ -55,7 +68,8 @@ pub async fn run(args: Args) -> Result<()> {
         storm: args.storm,
     };
     let program = args.program.find()?;
-    let report = unless_interrupted(tamsin_history::measure(&program, shape)).await?;
+    let measuring = tamsin_history::measure(&program, shape, args.keep.as_deref());
+    let report = unless_interrupted(measuring).await?;
     println!("{}", serde_json::to_string_pretty(&report)?);
     Ok(())
 }
