@@ -47,9 +47,6 @@ use tamsin_protocol::{
 use tamsin_tables::tables;
 use tamsin_transparency::{Hash, Head, Tree, root_of};
 
-/// Each entry [sweeps](Erasures::sweep) the rows of this many erasures away, in a millisecond at most.
-const SWEPT_AN_ENTRY: usize = 64;
-
 /// The fold of the ledger. A clone shares almost all of its memory.
 ///
 /// Whatever grows with the patients or the years is a [`Map`](tamsin_tables::Map) or a
@@ -103,7 +100,6 @@ impl State {
         // The root of all rosters is recomputed only when an event may have changed one.
         let mut rosters = self.log.header().map(|header| header.rosters);
         self.persons.set_aside.begin_entry();
-        self.erasures.sweep(SWEPT_AN_ENTRY);
         let mut to_reprieve = Vec::new();
         for event in &entry.events {
             if let Event::Erase { requests, .. } = event {

@@ -75,7 +75,7 @@ impl<K: Key, V: Value, const KEPT: usize> Map<K, V, KEPT> {
     }
 
     /// The value of `key`, to be changed.
-    pub(crate) fn get_mut(&mut self, key: K) -> Option<&mut V> {
+    pub fn get_mut(&mut self, key: K) -> Option<&mut V> {
         if !self.unsaved.contains_key(&key) {
             self.insert(key, self.get(key)?);
         }

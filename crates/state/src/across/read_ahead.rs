@@ -25,16 +25,13 @@ impl State {
 
     pub(crate) fn read_ahead_for(&self, event: &Event) {
         match event {
-            Event::Enrol {
-                site, pseudonyms, ..
-            } => {
+            Event::Enrol { pseudonyms, .. } => {
                 self.erasures.read_indexes_ahead(pseudonyms.iter().copied());
-                self.erasures
-                    .read_holdings_ahead(*site, pseudonyms.iter().copied());
+                self.erasures.read_holders_ahead(pseudonyms.iter().copied());
             }
-            Event::Confirm { site, seals } => {
+            Event::Confirm { seals, .. } => {
                 let pseudonyms = seals.iter().map(|&(pseudonym, _)| pseudonym);
-                self.erasures.read_holdings_ahead(*site, pseudonyms);
+                self.erasures.read_holders_ahead(pseudonyms);
             }
             Event::Erase { requests, .. } => {
                 let pseudonyms = requests.iter().map(|request| request.pseudonym);

@@ -1,11 +1,12 @@
-//! Who holds whom, and what each holder owes and has attested.
+//! What each holder owes and has attested.
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use itertools::Either;
 use tamsin_protocol::{
-    Attestation, Claim, LogIndex, Pseudonym, RosterStatus, Seal, SiteId, StaysDigest, Work,
+    Attestation, Claim, LogIndex, Pseudonym, RosterStatus, SiteId, StaysDigest, Work,
 };
 
 use super::{ErasureKey, Erasures, Located, by_site};
@@ -19,15 +20,10 @@ impl Erasures {
         site: SiteId,
         pseudonyms: &[Pseudonym],
     ) -> Vec<Pseudonym> {
-        // The table then grows no more than if each erasure had freed its rows at once.
-        self.sweep(pseudonyms.len());
         let mut gained = Vec::new();
         for &pseudonym in pseudonyms {
             let Some(index) = self.assigned_index(pseudonym) else {
-                if self.holders.get((pseudonym, site)).is_none() {
-                    self.holders.insert((pseudonym, site), None);
-                    self.toggle_listing(site, (pseudonym, RosterStatus::Held(None)));
-                }
+                self.add_holder(site, pseudonym);
                 continue;
             };
             if let RosterStatus::Held(_) = self.listing_at(site, index) {
@@ -35,26 +31,13 @@ impl Erasures {
                     let key = (index as u32, fence.fenced);
                     self.earlier_fences.insert(key, fence.cleared);
                 }
-                self.add_pending(log_index, site, pseudonym, index);
+                self.add_pending(log_index, site, index, RosterStatus::Attested);
                 self.toggle_listing(site, (pseudonym, RosterStatus::Owed));
                 gained.push(index);
             }
         }
         let erasures = self.persons.dependents(gained.into_iter());
         erasures.iter().map(|&index| self.all.at(index).0).collect()
-    }
-
-    /// The patient must be neither erased nor confirmed.
-    pub(crate) fn unenrol(&mut self, site: SiteId, pseudonym: Pseudonym) {
-        self.holders.remove((pseudonym, site));
-        self.toggle_listing(site, (pseudonym, RosterStatus::Held(None)));
-    }
-
-    pub(crate) fn confirm(&mut self, site: SiteId, pseudonym: Pseudonym, seal: Seal) {
-        if let Some(before) = self.holders.get((pseudonym, site)) {
-            self.relist((pseudonym, site), before, RosterStatus::Held(Some(seal)));
-            self.holders.insert((pseudonym, site), Some(seal));
-        }
     }
 
     /// Makes each new erasure pending at every site whose roster has the patient.
@@ -71,15 +54,9 @@ impl Erasures {
     pub(crate) fn assign_some(&mut self, log_index: LogIndex, count: usize) {
         let indexes = self.assigned..self.assigned + count.min(self.unassigned());
         for index in indexes.clone() {
-            let (pseudonym, erasure) = self.all.at(index);
-            let holders = match pseudonym.is_stay() {
-                true => {
-                    Vec::from_iter(Some(erasure.asked_at).filter(|&site| site != SiteId::UNKNOWN))
-                }
-                false => Vec::from_iter(by_site(&self.holders, pseudonym).map(|(site, _)| site)),
-            };
-            for &site in &holders {
-                self.add_pending(log_index, site, pseudonym, index);
+            let holders = self.take_holders(index);
+            for &(site, counted) in &holders {
+                self.add_pending(log_index, site, index, counted);
             }
             if holders.is_empty() {
                 self.all.at_mut(index).1.cleared = log_index;
@@ -90,27 +67,14 @@ impl Erasures {
         self.complete_if_done(log_index, indexes);
     }
 
-    /// Frees some of the rows that assigned erasures have left in the table of all patients. Each costs
-    /// several misses of the cache, so a storm leaves that to the entries which follow it.
-    pub(crate) fn sweep(&mut self, erasures_max: usize) {
-        let end = self.assigned.min(self.swept + erasures_max);
-        self.read_holders_ahead((self.swept..end).map(|index| self.all.at(index).0));
-        for index in std::mem::replace(&mut self.swept, end)..end {
-            let (pseudonym, _) = self.all.at(index);
-            for (site, seal) in Vec::from_iter(by_site(&self.holders, pseudonym)) {
-                if self.debtors.get((index as u32, site)).is_none() {
-                    self.free_row((pseudonym, site), seal);
-                }
-            }
-        }
-    }
-
-    fn free_row(&mut self, key: (Pseudonym, SiteId), seal: Option<Seal>) {
-        self.holders.remove(key);
-        self.relist(key, seal, RosterStatus::Attested);
-    }
-
-    fn add_pending(&mut self, log_index: LogIndex, site: SiteId, id: Pseudonym, index: usize) {
+    fn add_pending(
+        &mut self,
+        log_index: LogIndex,
+        site: SiteId,
+        index: usize,
+        counted: RosterStatus,
+    ) {
+        let (id, _) = self.all.at(index);
         let pending = self.pending.entry(site).or_default();
         pending.last = log_index;
         if id.is_stay() {
@@ -122,7 +86,7 @@ impl Erasures {
         pending.held.insert(index as u32, ());
         pending.uncleared.push_back((log_index, index));
         pending.owed.insert(index);
-        self.debtors.insert((index as u32, site), ());
+        self.debtors.insert((index as u32, site), Arc::new(counted));
         *self.tainted_slots.entry(index).or_default() += 1;
     }
 
@@ -155,21 +119,20 @@ impl Erasures {
                     purged.push(index);
                 }
                 Claim::Retrained => {
+                    let counted = self.counted(site, index);
                     // A site that has confirmed records has held them, whatever it says now.
                     if has_stored_nothing
-                        && (self.holders.get((pseudonym, site)))
-                            .map_or_else(|| has_said_so_before(pseudonym), |seal| seal.is_none())
+                        && match counted {
+                            RosterStatus::Held(seal) => seal.is_none(),
+                            _ => has_said_so_before(pseudonym),
+                        }
                     {
                         self.nothing_stored.insert((index as u32, site), ());
                     }
                     self.debtors.remove((index as u32, site));
                     self.attestations.insert((index as u32, site), log_index);
                     self.pending.entry(site).or_default().owed.remove(&index);
-                    if !self.is_left_to_the_sweep(index)
-                        && let Some(seal) = self.holders.get((pseudonym, site))
-                    {
-                        self.free_row((pseudonym, site), seal);
-                    }
+                    self.relist(site, pseudonym, counted, RosterStatus::Attested);
                     attested.push(index);
                 }
             }
@@ -200,7 +163,7 @@ impl Erasures {
         self.assigned_index(pseudonym).is_some()
     }
 
-    fn assigned_index(&self, key: impl ErasureKey) -> Option<usize> {
+    pub(super) fn assigned_index(&self, key: impl ErasureKey) -> Option<usize> {
         let index = key.index_in(self)? as usize;
         (index < self.assigned).then_some(index)
     }
@@ -230,14 +193,6 @@ impl Erasures {
         claims.map(|(site, ())| site)
     }
 
-    /// Whether `site`, which has yet to attest, has confirmed records of `pseudonym`. Nothing if the ledger
-    /// keeps no confirmations of it, as of a stay or of a patient who came back on the roster after the erasure.
-    pub(crate) fn has_confirmed(&self, site: SiteId, pseudonym: Pseudonym) -> Option<bool> {
-        self.holders
-            .get((pseudonym, site))
-            .map(|seal| seal.is_some())
-    }
-
     /// The erasures whose persons have one of these identifiers.
     pub(crate) fn erasures_with(&self, identifiers: &[Pseudonym]) -> Vec<Pseudonym> {
         let indexes = identifiers.iter().filter_map(|&id| self.assigned_index(id));
@@ -249,29 +204,29 @@ impl Erasures {
     pub fn waiting_for(&self, key: impl ErasureKey) -> impl Iterator<Item = SiteId> {
         match self.assigned_index(key) {
             Some(index) => Either::Left(self.debtors_of(index)),
-            None => Either::Right(by_site(&self.holders, key.pseudonym()).map(|(site, _)| site)),
+            None => Either::Right(self.holders_of(key.pseudonym())),
         }
     }
 
     /// The holders that have yet to retrain for the erasure at `index`, which must be assigned.
     pub(super) fn debtors_of(&self, index: usize) -> impl Iterator<Item = SiteId> {
-        by_site(&self.debtors, index as u32).map(|(site, ())| site)
+        by_site(&self.debtors, index as u32).map(|(site, _)| site)
     }
 
     /// Where `pseudonym` stands at `site`.
     pub fn listing(&self, site: SiteId, pseudonym: Pseudonym) -> RosterStatus {
         match self.assigned_index(pseudonym) {
             Some(index) => self.listing_at(site, index),
-            None => RosterStatus::Held(self.holders.get((pseudonym, site)).flatten()),
+            None => (self.holding(site, pseudonym)).unwrap_or(RosterStatus::Held(None)),
         }
     }
 
     /// Where the assigned erasure at `index` stands at `site`.
     pub(super) fn listing_at(&self, site: SiteId, index: usize) -> RosterStatus {
         let key = (index as u32, site);
-        match self.debtors.get(key) {
-            Some(()) if self.purges.get(key).is_some() => RosterStatus::Purged,
-            Some(()) => RosterStatus::Owed,
+        match self.debtors.find(key) {
+            Some(_) if self.purges.get(key).is_some() => RosterStatus::Purged,
+            Some(_) => RosterStatus::Owed,
             None if self.attestations.get(key).is_some() => RosterStatus::Attested,
             None => RosterStatus::Held(None),
         }
@@ -353,76 +308,5 @@ impl Erasures {
                     newest.map(|&(_, index)| self.located(index)).collect(),
                 )
             })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use tamsin_protocol::ErasureRequest;
-
-    #[test]
-    fn only_so_many_attested_erasures_are_left_to_the_sweep() {
-        let (mut erasures, site) = (Erasures::default(), SiteId(1));
-        let patients = Vec::from_iter((1..=9).map(|byte| Pseudonym([byte; 16])));
-        erasures.enrol(1, site, &patients);
-        for &patient in &patients {
-            erasures.accept(2, site, ErasureRequest::new(patient, 0), false);
-        }
-        erasures.assign(2);
-        for &patient in &patients {
-            erasures.attest(3, site, &retrained(patient), |_| false);
-        }
-        let first = (Pseudonym::default(), site);
-        assert_eq!(erasures.holders.starting_at(first).count(), 4);
-        let digests = erasures.roster_digests(site);
-        for _ in &patients {
-            erasures.sweep(1);
-            assert_eq!(erasures.roster_digests(site), digests);
-        }
-    }
-
-    #[test]
-    fn a_sweep_frees_the_rows_of_attested_erasures_and_changes_no_answer() {
-        let (mut erasures, site) = (Erasures::default(), SiteId(1));
-        let patients = [1, 2, 3].map(|byte| Pseudonym([byte; 16]));
-        erasures.enrol(1, site, &patients);
-        for &patient in &patients[..2] {
-            erasures.accept(2, site, ErasureRequest::new(patient, 0), false);
-        }
-        erasures.assign(2);
-        erasures.attest(3, site, &retrained(patients[0]), |_| false);
-        let digests = erasures.roster_digests(site);
-        let first = (Pseudonym::default(), site);
-        for rows in [3, 2, 2, 2] {
-            assert_eq!(erasures.holders.starting_at(first).count(), rows);
-            assert_eq!(
-                patients.map(|patient| erasures.listing(site, patient)),
-                [
-                    RosterStatus::Attested,
-                    RosterStatus::Owed,
-                    RosterStatus::Held(None)
-                ]
-            );
-            let is_held = |patient| erasures.waiting_for(patient).eq([site]);
-            assert_eq!(patients.map(is_held), [false, true, true]);
-            assert_eq!(erasures.roster_digests(site), digests);
-            erasures.sweep(1);
-        }
-        erasures.attest(4, site, &retrained(patients[1]), |_| false);
-        assert_eq!(erasures.holders.starting_at(first).count(), 1);
-    }
-
-    fn retrained(patient: Pseudonym) -> Attestation {
-        Attestation {
-            claim: Claim::Retrained,
-            head: Default::default(),
-            root: tamsin_transparency::Hash::EMPTY,
-            purges: vec![tamsin_protocol::Attested {
-                pseudonyms: vec![patient],
-                work: Work::Listed(Vec::new()),
-            }],
-            signature: [0; 64].into(),
-        }
     }
 }

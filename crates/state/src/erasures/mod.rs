@@ -7,6 +7,7 @@ mod completing;
 mod fence_hold;
 mod fences;
 mod holders;
+mod holdings;
 mod holds;
 pub(crate) mod late_holdings;
 mod lists;
@@ -17,6 +18,8 @@ mod purges;
 mod read_ahead;
 mod roster_digests;
 mod rosters;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
@@ -26,7 +29,7 @@ use imbl::OrdSet;
 pub use located::ErasureKey;
 pub(crate) use located::Located;
 use serde::{Deserialize, Serialize};
-use tamsin_protocol::{Finding, LogIndex, Position, Pseudonym, Seal, SiteId, StaysDigest, Tag};
+use tamsin_protocol::{Finding, LogIndex, Position, Pseudonym, SiteId, StaysDigest, Tag};
 use tamsin_tables::{Key, List, Map, Value, tables};
 
 use self::late_holdings::Addenda;
@@ -154,16 +157,13 @@ pub struct Erasures {
     causes: Map<u32, Pseudonym>,
     /// The index of each request that was accepted or amended, oldest first.
     changes: List<u32>,
-    /// Who may hold whom, and what they last confirmed. Once an erasure is assigned, only
-    /// `roster_digests` reads the patient's rows, until they are [swept](Self::sweep) away.
-    holders: Map<(Pseudonym, SiteId), Option<Seal>, { 1 << 20 }>,
+    /// Who may hold each patient whose erasure is not assigned. Each has one row, so that the database's
+    /// filters lead straight to it.
+    holders: Map<Pseudonym, holdings::Holders, { 1 << 20 }>,
     /// The digests of each site's roster, by the site and the number of the row.
-    roster_digests: Map<(SiteId, u16), [u64; roster_digests::DIGESTS_PER_ROW]>,
-    /// How many of `all` have no rows left in `holders`, except those of their debtors.
-    swept: usize,
-    /// The holders of each assigned erasure that have yet to retrain. A storm's rows lie side by side
-    /// here, whereas `holders` has them scattered among those of every patient.
-    debtors: Map<(u32, SiteId), ()>,
+    roster_digests: Map<(SiteId, u16), roster_digests::DigestRow, { 1 << 15 }>,
+    /// The holders of each assigned erasure that have yet to retrain.
+    debtors: Map<(u32, SiteId), holdings::Counted>,
     /// Where each holder attested that. The erasure's index takes far less room than its pseudonym.
     attestations: Map<(u32, SiteId), LogIndex>,
     /// Where a holder attested its purge, if it did so before it had retrained.

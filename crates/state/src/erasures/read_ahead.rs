@@ -16,7 +16,7 @@ impl Erasures {
     ) -> Vec<(Pseudonym, RosterStatus)> {
         let parts = pseudonyms.chunks(LISTINGS_AT_ONCE).flat_map(|part| {
             self.read_indexes_ahead(part.iter().copied());
-            self.read_holdings_ahead(site, part.iter().copied());
+            self.read_holders_ahead(part.iter().copied());
             part.iter()
                 .map(|&pseudonym| (pseudonym, self.listing(site, pseudonym)))
         });
@@ -30,18 +30,6 @@ impl Erasures {
 
     /// Who holds each of these.
     pub(crate) fn read_holders_ahead(&self, pseudonyms: impl Iterator<Item = Pseudonym>) {
-        let least_keys = pseudonyms.map(|pseudonym| (pseudonym, SiteId(0)));
-        self.holders
-            .read_groups_ahead(least_keys, |(pseudonym, _)| pseudonym);
-    }
-
-    /// Whether `site` holds each of these.
-    pub(crate) fn read_holdings_ahead(
-        &self,
-        site: SiteId,
-        pseudonyms: impl Iterator<Item = Pseudonym>,
-    ) {
-        self.holders
-            .read_ahead(pseudonyms.map(|pseudonym| (pseudonym, site)));
+        self.holders.read_ahead(pseudonyms);
     }
 }
