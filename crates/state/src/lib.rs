@@ -101,7 +101,9 @@ impl State {
         let mut rosters = self.log.header().map(|header| header.rosters);
         self.persons.set_aside.begin_entry();
         let mut to_reprieve = Vec::new();
+        self.read_attested_ahead(entry);
         for event in &entry.events {
+            self.read_ahead_for(event);
             if let Event::Erase { requests, .. } = event {
                 to_reprieve.extend(self.holders_to_reprieve(requests));
             }
@@ -111,7 +113,6 @@ impl State {
             ) {
                 rosters = None;
             }
-            self.read_ahead_for(event);
             self.apply_event(now, event);
             self.recovery.guards.note(log_index, event);
             self.note_unexplained(log_index, event);

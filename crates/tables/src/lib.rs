@@ -17,6 +17,8 @@ mod encoding;
 mod list;
 mod map;
 mod memory;
+#[cfg(test)]
+mod read_ahead_tests;
 mod recent;
 mod saved;
 mod saving;

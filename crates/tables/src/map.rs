@@ -163,8 +163,20 @@ impl<K: Key, V: Value, const KEPT: usize> Map<K, V, KEPT> {
     /// Reads the rows of `keys` side by side, so that asking for each is quick. It changes no answer.
     pub fn read_ahead(&self, keys: impl Iterator<Item = K>) {
         if let Some(saved) = self.saved().filter(|saved| saved.exceeds_tail()) {
-            saved.read_ahead(keys.filter(|key| !self.unsaved.contains_key(key)));
+            let is_changed =
+                |key| self.unsaved.contains_key(&key) || self.frozen_change(key).is_some();
+            saved.read_ahead(keys.filter(|&key| !is_changed(key)));
         }
+    }
+
+    /// The same as work for another thread, unless all the rows are in memory.
+    ///
+    /// What it reads cannot become stale. It is kept with one snapshot, which never changes. Later changes
+    /// overrule that snapshot, and the next save leaves it behind.
+    pub fn reading_of(&self, keys: impl Iterator<Item = K>) -> Option<Box<dyn FnOnce() + Send>> {
+        let saved = self.saved.clone().filter(|saved| saved.exceeds_tail())?;
+        let keys = Vec::from_iter(keys);
+        (!keys.is_empty()).then(|| Box::new(move || saved.read_ahead(keys.into_iter())) as _)
     }
 
     /// The same for the [group](Self::group) that begins at each of `least_keys`.

@@ -9,6 +9,8 @@ use crate::Snapshot;
 pub(crate) struct Recent<A> {
     answers: Mutex<HashMap<Vec<u8>, A>>,
     capacity: usize,
+    /// Held during a [fill](Self::fill), so that a second one waits for its answers and reads none again.
+    filling: Mutex<()>,
 }
 
 impl<A: Clone + Send + Sync> Recent<A> {
@@ -16,6 +18,7 @@ impl<A: Clone + Send + Sync> Recent<A> {
         Self {
             answers: Mutex::default(),
             capacity,
+            filling: Mutex::default(),
         }
     }
 
@@ -35,17 +38,30 @@ impl<A: Clone + Send + Sync> Recent<A> {
         ask: impl Fn(&[u8]) -> Option<A> + Sync,
     ) {
         let mut questions = Vec::from_iter(questions.take(self.capacity));
+        if questions.is_empty() {
+            return;
+        }
+        let _filling = self.filling.lock().unwrap_or_else(PoisonError::into_inner);
         {
-            let known = self.answers();
+            let mut known = self.answers();
+            let is_new = |question: &&Vec<u8>| !known.contains_key(*question);
+            // Room is made first, or it would cost the answers that this batch needs too.
+            if known.len() + questions.len() > self.capacity
+                && known.len() + questions.iter().filter(is_new).count() > self.capacity
+            {
+                known.clear();
+            }
             questions.retain(|question| !known.contains_key(question));
         }
         // Neighbouring keys share the blocks that lead to them.
         questions.sort_unstable();
+        questions.dedup();
         let answers = vec![OnceLock::new(); questions.len()];
         snapshot.run_reads(questions.len(), &|index| {
             answers[index].get_or_init(|| ask(&questions[index]));
         });
         let mut known = self.with_room_for(questions.len());
+        known.reserve(questions.len());
         for (question, answer) in questions.into_iter().zip(answers) {
             known.extend(
                 answer

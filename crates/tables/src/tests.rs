@@ -34,6 +34,8 @@ enum Step {
     Restart,
     KeepClone,
     ReadAhead(TestKey),
+    PlanReading,
+    DoReading,
 }
 
 fn keys() -> Vec<TestKey> {
@@ -55,6 +57,8 @@ fn step() -> impl Strategy<Value = Step> {
         1 => Just(Step::Restart),
         1 => Just(Step::KeepClone),
         2 => key().prop_map(Step::ReadAhead),
+        2 => Just(Step::PlanReading),
+        2 => Just(Step::DoReading),
     ]
 }
 
@@ -86,6 +90,7 @@ proptest! {
         let mut database = MemoryDatabase::new(kept_rows);
         let (mut owner, mut expected) = (Owner::default(), Expected::default());
         let (mut saving, mut committed, mut clones) = (None, None, Vec::new());
+        let mut readings = Vec::new();
         for step in steps {
             match step {
                 Step::Insert(key, value) => {
@@ -124,6 +129,8 @@ proptest! {
                     owner.map.read_groups_ahead([key].into_iter(), |key| key.0);
                     check_key(&owner.map, key, &expected);
                 }
+                Step::PlanReading => readings.extend(owner.map.reading_of(keys().into_iter())),
+                Step::DoReading => readings.drain(..).for_each(|read| read()),
                 _ => {}
             }
             check(&owner, &expected);

@@ -40,6 +40,8 @@ pub struct Answers {
 /// What a storm's three entries cost: the requests, the version, and the fence with the attestations.
 #[derive(Default, Serialize)]
 pub struct Storm {
+    /// The time to read ahead for the three, which a leader does on other threads while it writes each.
+    pub storm_reading_ms: f64,
     /// The time to apply each entry, by the clock.
     pub storm_apply_ms: Vec<f64>,
     /// The time to make every status after each.
@@ -118,12 +120,14 @@ fn time_storm(state: &mut State, history: &History) -> Result<Storm> {
     let mut storm = Storm::default();
     for entry in &entries {
         let start_ms = thread_cpu_ms();
+        let reading_ms = state.reading_for(entry).map_or(0.0, time_ms);
         let apply_ms = time_ms(|| state.apply(entry));
         let statuses_ms = time_ms(|| state.status_list(ASKER, &pseudonyms));
         storm.storm_cpu_ms.push(thread_cpu_ms() - start_ms);
         storm.storm_apply_ms.push(apply_ms);
         storm.storm_statuses_ms.push(statuses_ms);
-        storm.storm_ms += apply_ms + statuses_ms;
+        storm.storm_reading_ms += reading_ms;
+        storm.storm_ms += reading_ms + apply_ms + statuses_ms;
     }
     requests.try_for_each(|request| check_completion(state, history, request))?;
     Ok(storm)

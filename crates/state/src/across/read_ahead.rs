@@ -3,7 +3,7 @@
 //! Patients are scattered over the tables that are ordered by pseudonym, so each costs a read of its
 //! own. Nothing here changes an answer, and it does nothing while a table fits in memory.
 
-use tamsin_protocol::{Event, Identifier, Pseudonym};
+use tamsin_protocol::{Entry, Event, Identifier, Pseudonym};
 
 use crate::{State, ends};
 
@@ -23,6 +23,28 @@ impl State {
             .read_pairs_ahead(pairs.map(|[one, other]| ends(one.pseudonym, other.pseudonym)));
     }
 
+    /// Work that another thread can do while `entry` is being written, so that [`Self::apply`] finds the
+    /// holders of its patients in memory. The leader has read their other rows in making the entry.
+    pub fn reading_for(&self, entry: &Entry) -> Option<Box<dyn FnOnce() + Send>> {
+        let patients = entry.events.iter().flat_map(|event| match event {
+            Event::Enrol { pseudonyms, .. } => pseudonyms.clone(),
+            Event::Confirm { seals, .. } => seals.iter().map(|&(id, _)| id).collect(),
+            Event::Erase { requests, .. } => requests.iter().map(|it| it.pseudonym).collect(),
+            _ => Vec::new(),
+        });
+        self.erasures.reading_of_holders(patients)
+    }
+
+    /// A storm's attestations come from hundreds of sites, so all those of an entry make one batch.
+    pub(crate) fn read_attested_ahead(&self, entry: &Entry) {
+        let attestations = entry.events.iter().filter_map(|event| match event {
+            Event::Attest { attestation, .. } => Some(attestation),
+            _ => None,
+        });
+        let attested = attestations.flat_map(|attestation| attestation.pseudonyms());
+        self.erasures.read_indexes_ahead(attested);
+    }
+
     pub(crate) fn read_ahead_for(&self, event: &Event) {
         match event {
             Event::Enrol { pseudonyms, .. } => {
@@ -38,6 +60,11 @@ impl State {
                 self.read_ahead(pseudonyms.clone());
                 self.erasures.read_holders_ahead(pseudonyms);
             }
+            Event::Unenrol { pseudonyms, .. } => {
+                self.erasures.read_indexes_ahead(pseudonyms.iter().copied());
+                self.erasures.read_holders_ahead(pseudonyms.iter().copied());
+            }
+            Event::Assign(count) => self.erasures.read_unassigned_ahead(*count),
             Event::Link(links) => {
                 self.erasures
                     .read_indexes_ahead(links.iter().flat_map(|link| link.ends));

@@ -32,4 +32,18 @@ impl Erasures {
     pub(crate) fn read_holders_ahead(&self, pseudonyms: impl Iterator<Item = Pseudonym>) {
         self.holders.read_ahead(pseudonyms);
     }
+
+    /// The same for the oldest `count` erasures that are not assigned.
+    pub(crate) fn read_unassigned_ahead(&self, count: usize) {
+        let indexes = (self.assigned..self.all.len()).take(count);
+        self.read_holders_ahead(indexes.map(|index| self.all.at(index).0));
+    }
+
+    /// [`Self::read_holders_ahead`], as work for another thread.
+    pub(crate) fn reading_of_holders(
+        &self,
+        pseudonyms: impl Iterator<Item = Pseudonym>,
+    ) -> Option<Box<dyn FnOnce() + Send>> {
+        self.holders.reading_of(pseudonyms)
+    }
 }

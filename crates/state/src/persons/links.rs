@@ -289,6 +289,11 @@ impl Links {
             .read_groups_ahead(least_keys, |[chart, _]| chart);
     }
 
+    /// The same for the neighbours alone.
+    pub(crate) fn read_neighbours_ahead(&self, identifiers: impl Iterator<Item = Pseudonym>) {
+        self.neighbours.read_ahead(identifiers);
+    }
+
     /// The same for what has been said of each pair.
     pub(crate) fn read_pairs_ahead(&self, pairs: impl Iterator<Item = [Pseudonym; 2]> + Clone) {
         self.by_ends.read_ahead(pairs.clone());

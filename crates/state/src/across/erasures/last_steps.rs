@@ -87,8 +87,10 @@ impl State {
             hold.is_none()
         };
         let mut purged = self.erasures.newly_purged(&due);
-        purged.retain(|&(erased, _)| is_free(erased, Claim::Purged));
         let mut complete = self.erasures.newly_done(&due);
+        let judged = purged.iter().map(|(erased, _)| erased).chain(&complete);
+        (self.persons.links).read_neighbours_ahead(judged.map(|erased| erased.pseudonym));
+        purged.retain(|&(erased, _)| is_free(erased, Claim::Purged));
         complete.retain(|&erased| is_free(erased, Claim::Retrained));
         self.erasures.mark_purged(purged);
         self.erasures.mark_complete(log_index, complete);
