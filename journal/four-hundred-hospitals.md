@@ -95,6 +95,8 @@ and a client would need a way to wait for a storm without fetching 50,000 status
 
 ## Open: a new leader after many storms
 
+The sweep is gone, and [the digests are now always current](one-read-for-each-erasure.md). This run has not been repeated.
+
 In both runs that killed the leader, its successor claimed the lead in about a second. In the third storm at 20M records, 400 welcomes then took 1.15 s.
 In the eleventh storm within twelve minutes at 80M, **they took 20 s,** in steps of 0.8 to 4 s. The storm was complete after 33.5 s, and 14 hospitals refused 15 of 103,697 predictions, for 2.1 s at most. No answer was wrong.
 

@@ -23,8 +23,7 @@ use tamsin_tables::{RawRow, Snapshot};
 /// They last, because each new thread may get another of the allocator's arenas, and every arena keeps
 /// the most memory that it ever held.
 static READERS: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    let readers = ThreadPoolBuilder::new().num_threads(cores.clamp(8, 16));
+    let readers = ThreadPoolBuilder::new().num_threads(8);
     readers.thread_name(|_| "reading".into()).build().ok()
 });
 /// Fewer reads than this take little longer than waking a thread.
