@@ -168,7 +168,7 @@ fn main() {
     for (_, message) in &script.said {
         let kind = match message {
             ToSite::Erase { .. } => "erasures for holders",
-            ToSite::Receipts(_) => "receipts",
+            ToSite::Receipts(_) | ToSite::Stubs(..) => "receipts",
             ToSite::Page { .. } => "copies",
             ToSite::Reply(..) => "the reply",
             ToSite::Attested(_) => "confirmed attestations",

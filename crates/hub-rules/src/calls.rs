@@ -58,6 +58,11 @@ impl EntryBuilder<'_> {
                 Err(refusal) => Err(refusal),
             },
             Call::RestoreRequests(receipts) => self.restore(site, receipts),
+            Call::RestoreLists(lists) => {
+                let key = self.receipt_key;
+                let opened = lists.iter().filter_map(|list| key.open_list(list));
+                self.restore(site, opened.flatten().collect())
+            }
             Call::RestoreCopies(copies) => {
                 let key = self.receipt_key;
                 let distinct = copies.iter().unique_by(|sealed| sealed.name);
@@ -231,6 +236,7 @@ impl EntryBuilder<'_> {
                     other,
                     Call::RestoreRequests(_)
                         | Call::RestoreCopies(_)
+                        | Call::RestoreLists(_)
                         | Call::Vouch { .. }
                         | Call::Endorse(_)
                         | Call::NoteUnknownLoss(_)
@@ -242,6 +248,7 @@ impl EntryBuilder<'_> {
             call,
             Call::RestoreRequests(_)
                 | Call::RestoreCopies(_)
+                | Call::RestoreLists(_)
                 | Call::RestoreRoster { .. }
                 | Call::RestoreSeals(_)
                 | Call::NoteUnwritten(_)

@@ -44,6 +44,7 @@ impl Peer {
             .sum::<usize>();
         let bytes = match &message {
             ToSite::Reply(..) | ToSite::Page { .. } | ToSite::Pieces(_) => encoded_bytes(&message),
+            ToSite::Stubs(..) => encoded_bytes(&message),
             ToSite::Receipts(receipts) => receipts.len() * RECEIPT_BYTES,
             _ => 0,
         };

@@ -198,7 +198,7 @@ impl WaitingLink {
 
 /// Who and what caused the erasure of an identifier. It is written with the request and kept in its
 /// receipt, and is no part of a certificate.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Origin {
     /// Stands for the name of whoever asked. The name stays at the site that took the request.
     pub requester: Tag,

@@ -232,6 +232,8 @@ pub enum Call {
     RestoreRequests(Vec<Receipt>),
     /// The same, from the site's sealed copies.
     RestoreCopies(Vec<SealedCopies>),
+    /// The same, from the receipts for the lists that the site has sent.
+    RestoreLists(Vec<crate::ListReceipt>),
     /// Like [`Call::Enrol`], for patients whom the site has had already. The erasures among them
     /// wait for it anew. It may name the erased only while the ledger does not know the roster,
     /// or after a recovery if the hello has spoken of unnoted records.
@@ -302,6 +304,7 @@ impl Call {
             Self::Confirm(seals) | Self::RestoreSeals(seals) => seals.len(),
             Self::NoteUnwritten(pseudonyms) => pseudonyms.len(),
             Self::RestoreRequests(requests) => requests.len(),
+            Self::RestoreLists(lists) => lists.iter().map(|it| it.pseudonyms().len().max(1)).sum(),
             // Only opening them would tell. A keeper cannot split a batch, so no length is refused.
             Self::RestoreCopies(copies) => copies.len(),
             Self::Vouch { excused } => excused.len(),
@@ -413,6 +416,8 @@ pub enum ToSite {
     /// Requests and links for the site to keep: those that it has just sent, or the earlier
     /// erasures in the persons of its patients.
     Receipts(Vec<Receipt>),
+    /// The receipts for those requests of a [`Call::Erase`] that took no other identifier along.
+    Stubs(CallId, Vec<crate::ListStub>),
     /// Answers [`ToHub::Kept`], once there is news. If the page `replaces_all`, the site is no keeper,
     /// and drops the copies that it has.
     Page { page: Box<Page>, replaces_all: bool },

@@ -169,12 +169,7 @@ impl ReceiptKey {
 
     /// The subject, if a hub accepted it, with the number that its sender has in `membership`.
     pub fn redeem(&self, receipt: Receipt, membership: &Membership) -> Option<Subject> {
-        let differences = self
-            .issue(receipt.subject, Some(receipt.sender))
-            .tag
-            .into_iter()
-            .zip(receipt.tag)
-            .fold(0, |all, (a, b)| all | (a ^ b));
+        let genuine = self.issue(receipt.subject, Some(receipt.sender));
         let mut subject = receipt.subject;
         if let Some(number) = subject.sender_mut() {
             let senders = membership
@@ -188,8 +183,14 @@ impl ReceiptKey {
                 _ => SiteId::UNKNOWN,
             };
         }
-        (differences == 0).then_some(subject)
+        are_equal(genuine.tag, receipt.tag).then_some(subject)
     }
+}
+
+/// Compares two tags in a time that does not show where they differ.
+pub(crate) fn are_equal(one: ReceiptTag, other: ReceiptTag) -> bool {
+    let pairs = one.into_iter().zip(other);
+    pairs.fold(0, |all, (a, b)| all | (a ^ b)) == 0
 }
 
 impl From<ErasureRequest> for Subject {

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Position, Pseudonym, SiteId};
 
 /// A request to erase one identifier.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ErasureRequest {
     /// The identifier.
     pub pseudonym: Pseudonym,

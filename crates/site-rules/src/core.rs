@@ -6,8 +6,8 @@ use std::sync::Arc;
 use ed25519_dalek::VerifyingKey;
 use tamsin_protocol::governance::{Governance, Unsound};
 use tamsin_protocol::{
-    CallId, Commitment, Configuration, Digest, Millis, Pseudonym, Query, Quota, Receipt, Reply,
-    SignedConfiguration, SignedHead, SiteId, ToHub,
+    CallId, Commitment, Configuration, Digest, ListStub, Millis, Pseudonym, Query, Quota, Receipt,
+    Reply, SignedConfiguration, SignedHead, SiteId, ToHub,
 };
 use tamsin_transparency::Hash;
 
@@ -231,6 +231,19 @@ impl Core {
     pub(super) fn save_receipts(&mut self, receipts: Vec<Receipt>) {
         let notes = self.keep(receipts);
         self.save(notes);
+    }
+
+    /// Saves the receipts for a call. If that has run out of time, its client was promised nothing.
+    pub(super) fn save_stubs(&mut self, call: CallId, stubs: &[ListStub]) -> Verdict {
+        let request = self.requests.get(&call).map(|pending| &pending.request);
+        let Some(ClientRequest::Erase(orders)) = request else {
+            return Ok(());
+        };
+        let lists: Option<Vec<_>> = stubs.iter().map(|stub| stub.fill_in(orders)).collect();
+        let mut lists = lists.ok_or(None)?;
+        lists.retain(|list| self.memory.take_in_list(list));
+        self.save(lists.into_iter().map(Note::List).collect());
+        Ok(())
     }
 
     /// Whatever the state of the session, and even in a halt: the ledger can lose what it has just

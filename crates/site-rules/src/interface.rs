@@ -116,7 +116,7 @@ pub enum Outcome {
 /// What the driver has read back.
 pub enum Recalled {
     /// Answers [`Output::Recall`].
-    Receipts(Vec<Receipt>),
+    Receipts(Vec<Receipt>, Vec<tamsin_protocol::ListReceipt>),
     /// Answers [`Output::RecallCopies`], and says where the rest are, if there may be more.
     Copies(Vec<SealedCopies>, Option<u64>),
     /// Answers either, and names the file that the disk cannot read.

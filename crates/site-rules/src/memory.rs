@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tamsin_protocol::{
-    AddedLogs, Bookmark, Holding, Pseudonym, Receipt, ReceiptTag, Seal, SignedConfiguration,
-    SignedHead, SiteId, Start, Subject,
+    AddedLogs, Bookmark, Holding, ListReceipt, Pseudonym, Receipt, ReceiptTag, Seal,
+    SignedConfiguration, SignedHead, SiteId, Start, Subject,
 };
 use tamsin_tables::{Scratch, Set};
 
@@ -106,10 +106,31 @@ impl Memory {
         self.receipts.extend([receipt.tag()]);
     }
 
+    /// Whether `list` has a request that no earlier list had.
+    fn lacks_part_of(&self, list: &ListReceipt) -> bool {
+        list.request_tags().any(|tag| !self.receipts.contains(&tag))
+    }
+
+    /// Returns whether `list` is news.
+    pub(super) fn take_in_list(&mut self, list: &ListReceipt) -> bool {
+        let is_new = self.lacks_part_of(list);
+        if is_new {
+            self.add_list(list);
+        }
+        is_new
+    }
+
+    fn add_list(&mut self, list: &ListReceipt) {
+        let stays = list.pseudonyms().iter().filter(|id| id.is_stay());
+        self.erased_stays.extend(stays);
+        self.receipts.extend(list.request_tags());
+    }
+
     /// Whether the note of another log is news. Only a log's own disk can say whether it has lost records.
     pub fn lacks(&self, note: &Note) -> bool {
         match note {
             Note::Receipt(receipt) => !self.receipts.contains(&receipt.tag()),
+            Note::List(list) => self.lacks_part_of(list),
             Note::Enrolled(pseudonym) => !self.roster.contains(pseudonym),
             Note::UnknownLoss(_) | Note::Confirmed(..) => false,
         }
@@ -119,6 +140,7 @@ impl Memory {
     pub fn recall(&mut self, note: Note) {
         match note {
             Note::Receipt(receipt) => self.add(&receipt),
+            Note::List(list) => self.add_list(&list),
             Note::Enrolled(pseudonym) => self.roster.extend([pseudonym]),
             Note::UnknownLoss(stands) => {
                 (self.has_unknown_loss, self.has_written_off) = (stands, !stands)
@@ -140,4 +162,6 @@ pub enum Note {
     UnknownLoss(bool),
     /// A patient's entry in [`Memory::confirmed`], or nothing if they are erased. The last one counts.
     Confirmed(Pseudonym, Option<Holding>),
+    /// Requests that the site sent together.
+    List(ListReceipt),
 }

@@ -220,6 +220,7 @@ impl Session {
                     self.call(core, Call::NoteUnknownLoss(true));
                 }
             }
+            ToSite::Stubs(call, stubs) => return core.save_stubs(call, &stubs),
             ToSite::Page { .. } if !self.awaits_page => return Err(None),
             ToSite::Page { page, replaces_all } => {
                 (self.awaits_page, core.next_page_at) = (false, None);

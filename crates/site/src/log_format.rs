@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use serde::{Deserialize, Serialize};
-use tamsin_protocol::{Pseudonym, Receipt, SignedHead};
+use tamsin_protocol::{ListReceipt, Pseudonym, Receipt, SignedHead};
 use tamsin_site_rules::Note;
 
 use crate::log_record::{bytes_for, decode, encode};
@@ -48,6 +48,7 @@ pub(crate) enum Record {
         is_first: bool,
         bytes: Vec<u8>,
     },
+    List(ListReceipt),
 }
 
 impl Record {
@@ -56,6 +57,7 @@ impl Record {
         for note in notes {
             match (note.clone(), records.last_mut()) {
                 (Note::Receipt(receipt), _) => records.push(Self::Receipt(receipt)),
+                (Note::List(list), _) => records.push(Self::List(list)),
                 (Note::Enrolled(pseudonym), Some(Self::Enrolled(others)))
                     if others.len() < ENROLLED_PER_RECORD =>
                 {
@@ -88,6 +90,7 @@ impl Record {
     fn unpack(self, joined: &mut Vec<u8>) -> io::Result<Vec<Note>> {
         Ok(match self {
             Self::Receipt(receipt) => vec![Note::Receipt(receipt)],
+            Self::List(list) => vec![Note::List(list)],
             Self::Enrolled(pseudonyms) => pseudonyms.into_iter().map(Note::Enrolled).collect(),
             Self::UnknownLoss(stands) => vec![Note::UnknownLoss(stands)],
             Self::Part { is_first, bytes } => {

@@ -77,7 +77,8 @@ fn run(mut recovery_log: RecoveryLog, queue: &Receiver<LogTask>, inputs: &Unboun
                 LogTask::Flush(done) => flushes.push(done),
             }
         }
-        if unflushed.is_some() || batch.iter().any(|note| matches!(note, Note::Receipt(_))) {
+        let is_receipt = |note: &Note| matches!(note, Note::Receipt(_) | Note::List(_));
+        if unflushed.is_some() || batch.iter().any(is_receipt) {
             unflushed = newest.or(unflushed);
         }
         let to_flush = unflushed.filter(|_| !flushes.is_empty());
@@ -114,7 +115,7 @@ fn run(mut recovery_log: RecoveryLog, queue: &Receiver<LogTask>, inputs: &Unboun
         if let Some((link, copies)) = recall {
             let (file, recalled) = match copies {
                 Some((turn, from)) => ("copies", recovery_log.recall_copies(turn, from)),
-                None => ("notes", recovery_log.requests().map(Recalled::Receipts)),
+                None => ("notes", recovery_log.recall_receipts()),
             };
             let recalled = recalled.unwrap_or_else(|error| {
                 Recalled::Unreadable(format!("data/{FOLDER}/{file} ({error})"))

@@ -110,6 +110,8 @@ pub struct Counts {
     pub early_purges: u64,
     /// Welcomes that left out some of the roster, because the site's digests were right.
     pub short_welcomes: u64,
+    /// Receipts for several requests that sites gave back to a ledger.
+    pub returned_lists: u64,
     /// Sites that stopped cleanly, and heard that the leader knew it.
     pub farewells: u64,
     /// Sites that crashed, and whose next process gave up their lease.
@@ -164,6 +166,7 @@ impl std::ops::AddAssign for Counts {
         self.misordered_restorations += other.misordered_restorations;
         self.early_purges += other.early_purges;
         self.short_welcomes += other.short_welcomes;
+        self.returned_lists += other.returned_lists;
         self.farewells += other.farewells;
         self.restarts_in_place += other.restarts_in_place;
         self.resignations += other.resignations;

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use tamsin_protocol::{
-    Configuration, Page, PatientLink, Receipt, ReceiptKey, SealedCopies, SignedHead, Subject, Turn,
+    Configuration, ListReceipt, Page, PatientLink, Receipt, ReceiptKey, SealedCopies, SignedHead,
+    Subject, Turn,
 };
 use tamsin_site_rules::{Memory, Note, Recalled};
 
@@ -16,7 +17,9 @@ const COPIES_RECALLED: usize = 16;
 #[derive(Clone, Default)]
 pub(crate) struct RecoveryLog {
     pub memory: Memory,
-    pub requests: Vec<Receipt>,
+    requests: Vec<Receipt>,
+    /// Each receipt for a list, and the single ones that it stands for.
+    lists: Vec<Arc<(ListReceipt, Vec<Receipt>)>>,
     /// Whether the disk has gone back in time without a sign of that, and has saved no page since.
     pub is_old_unawares: bool,
     /// Each batch of sealed copies, and what is in it.
@@ -32,8 +35,16 @@ impl RecoveryLog {
                 && !self.requests.contains(&receipt)
             {
                 self.requests.push(receipt);
+            } else if let Note::List(list) = note {
+                let receipts = RECEIPT_KEY.open_list(list).expect("hubs are honest");
+                self.lists.push(Arc::new((list.clone(), receipts)));
             }
         }
+    }
+
+    pub fn recall_receipts(&self) -> Recalled {
+        let lists = self.lists.iter().map(|list| list.0.clone());
+        Recalled::Receipts(self.requests.clone(), lists.collect())
     }
 
     pub fn keep(&mut self, page: Page, replaces_all: bool) {
@@ -66,7 +77,8 @@ impl RecoveryLog {
 
     fn receipts(&self) -> impl Iterator<Item = &Receipt> {
         let copies = self.copies.iter().flat_map(|batch| &batch.1);
-        self.requests.iter().chain(copies)
+        let listed = self.lists.iter().flat_map(|list| &list.1);
+        self.requests.iter().chain(listed).chain(copies)
     }
 
     pub fn completed(&self) -> Patients {

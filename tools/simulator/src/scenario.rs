@@ -56,6 +56,8 @@ pub struct Scenario {
     /// Whether some messages and entries are long on their way, so that leases overtake them. No
     /// seed has this by itself.
     pub narrow: bool,
+    /// Whether many requests are lists, in any order and with patients named twice. No seed has this by itself.
+    pub lists: bool,
     /// A disk write or a prediction.
     pub brief_work_ms: Millis,
     /// A retrain.
@@ -107,6 +109,7 @@ impl Scenario {
             hostile: dice.one_in(2),
             latency_ms: dice.pick(&[2, 40, 150]),
             narrow: false,
+            lists: false,
             brief_work_ms: dice.pick(&[2, 50, 1_500]),
             training_ms: dice.pick(&[10, 500, 3_000, 14_000]),
             drift_permille: 25,

@@ -9,9 +9,7 @@ use tamsin_protocol::{
     Millis, Page, Part, PatientLink, Pseudonym, Query, Reply, RosterStatus, SignedHead, SiteId,
     Tag, ToHub, ToSite, Turn, Version, WaitingLink,
 };
-use tamsin_site_rules::{
-    ClientRequest, Disk as _, Note, Outcome, Output, Recalled, Settings, Site, Trouble,
-};
+use tamsin_site_rules::{ClientRequest, Disk as _, Note, Outcome, Output, Settings, Site, Trouble};
 use tamsin_unlearn::Report;
 
 use crate::disk::Disk;
@@ -209,8 +207,7 @@ impl SiteProcess {
             Input::Recalled(link) if self.greeted_by == Some(link) => {
                 self.save(env, disk, self.saves.len());
                 self.recalled_links = disk.recovery_log.links();
-                let receipts = disk.recovery_log.requests.clone();
-                self.site.recalled(Recalled::Receipts(receipts));
+                self.site.recalled(disk.recovery_log.recall_receipts());
             }
             Input::RecalledCopies(link, turn, from) if self.greeted_by == Some(link) => {
                 let copies = disk.recovery_log.recall_copies(turn, from);
@@ -441,6 +438,10 @@ impl SiteProcess {
         match output {
             Output::Send(mut message) => {
                 self.note_links(env, &mut message);
+                if let ToHub::Call(_, tamsin_protocol::Call::RestoreLists(lists)) = &message {
+                    let long = lists.iter().filter(|list| list.pseudonyms().len() > 1);
+                    env.counts.returned_lists += long.count() as u64;
+                }
                 if matches!(message, ToHub::Ask { .. } | ToHub::Offer { .. }) {
                     env.oracle.takes_part(self.index, disk);
                 }

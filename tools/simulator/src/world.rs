@@ -205,6 +205,11 @@ impl<'t> World<'t> {
             0..=7 => ClientRequest::Enrol(few.pseudonyms().collect()),
             8..=10 if scenario.has_stays() => stays::request(one, site),
             12 if scenario.has_stays() => stays::request(few, site),
+            turn if scenario.lists && (10..=12).contains(&turn) => {
+                let named = Vec::from_iter(few.pseudonyms());
+                let orders = (0..=named.len()).map(|_| dice.pick(&named).into());
+                ClientRequest::Erase(orders.collect())
+            }
             8..=11 => ClientRequest::Erase(one.pseudonyms().map(Into::into).collect()),
             12 => ClientRequest::Erase(few.pseudonyms().map(Into::into).collect()),
             13 | 14 if scenario.reconfigures => {

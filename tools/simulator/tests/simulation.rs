@@ -207,6 +207,24 @@ fn versions_that_serve_before_their_members_have_arrived_keep_every_promise() {
     assert!(counts.partial_versions > 200, "{counts:?}");
 }
 
+/// With so few patients, lists overlap and meet holders that are away. Seeds from 10,000 have links.
+#[test]
+fn lists_that_name_patients_twice_keep_every_promise_through_crashes_and_lost_ledgers() {
+    let mut counts = Counts::default();
+    let keepers = FIRST_KEEPERS_SEED..FIRST_KEEPERS_SEED + 100;
+    for seed in (0..400).chain(10_000..10_200).chain(keepers) {
+        let scenario = Scenario {
+            lists: true,
+            ..Scenario::of(seed)
+        };
+        counts += run(scenario, None).unwrap_or_else(|failure| panic!("{failure}"));
+    }
+    assert!(
+        counts.returned_lists > 200 && counts.recoveries > 50 && counts.takeovers > 500,
+        "{counts:?}"
+    );
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     let trace = |seed| {

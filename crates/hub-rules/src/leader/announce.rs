@@ -5,8 +5,8 @@ use std::sync::Arc;
 use itertools::Itertools;
 use tamsin_protocol::governance::Change;
 use tamsin_protocol::{
-    Answer, CALL_PATIENTS_MAX, Claim, Denial, ErasureStatus, Event, Linked, Pseudonym, Reply,
-    SignedConfiguration, SignedHead, SiteId, Subject, ToSite,
+    Answer, CALL_PATIENTS_MAX, CallId, Claim, Denial, ErasureStatus, Event, Linked, Pseudonym,
+    Reply, SignedConfiguration, SignedHead, SiteId, Subject, ToSite,
 };
 use tamsin_state::State;
 
@@ -285,8 +285,7 @@ impl LeaderState {
                 return self.confirm(state, outputs, now, site, Report::Decision, reply);
             }
             DeferredReply::Statuses(id, pseudonyms) => {
-                let subjects = state.subjects_for(pseudonyms.iter().copied());
-                self.tell_receipts(state, outputs, site, subjects);
+                self.tell_list_receipts(state, outputs, site, id, &pseudonyms);
                 let statuses = state.status_list(site, &pseudonyms);
                 assert!(
                     statuses.has_all(),
@@ -321,6 +320,28 @@ impl LeaderState {
         {
             session.told_whole = true;
             self.tell(state, outputs, site, ToSite::Whole);
+        }
+    }
+
+    /// Sends `site` what it must keep of the erasures that it has `asked` for in a call.
+    fn tell_list_receipts(
+        &mut self,
+        state: &State,
+        outputs: &mut Vec<Output>,
+        site: SiteId,
+        call: CallId,
+        asked: &[Pseudonym],
+    ) {
+        let mut linked = Vec::new();
+        let lone = asked.iter().enumerate().filter_map(|(place, &pseudonym)| {
+            let found = state.lone_request(pseudonym);
+            linked.extend(found.is_none().then_some(pseudonym));
+            found.map(|(request, origin)| (place, request, origin))
+        });
+        let stubs = (self.receipt_key).issue_stubs(lone, state.governance().membership());
+        self.tell_receipts(state, outputs, site, state.subjects_for(linked.into_iter()));
+        if !stubs.is_empty() {
+            self.tell(state, outputs, site, ToSite::Stubs(call, stubs));
         }
     }
 

@@ -490,6 +490,7 @@ fn answering_bytes(entry: &EntryBuilder, site: SiteId, call: &Call) -> usize {
         Call::Query(Query::Erasures {
             pseudonyms: named, ..
         }) => named.len() * (SHARE_BYTES / STATUSES_MAX) + bytes(links(named)),
+        Call::RestoreLists(_) => call.pseudonyms() * size_of::<tamsin_protocol::ErasureRequest>(),
         // They are compressed.
         Call::RestoreCopies(copies) => 4 * SealedCopies::bytes_of(copies),
         Call::CheckLoad(named) => bytes(links(named)),

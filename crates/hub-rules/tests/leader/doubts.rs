@@ -239,6 +239,7 @@ fn a_hub_that_saw_heartbeats_while_it_replayed_finishes_the_survey_of_the_last_l
         bookmarks: Default::default(),
         unanswered: Default::default(),
         queries: Vec::new(),
+        orders: Vec::new(),
         sites_ahead_ms: 0,
         stalled: Default::default(),
         hub: hub(2, 3, 3, false),

@@ -163,7 +163,7 @@ fn goes_through_recovery(
                     calls -= 1;
                     script.say(HOLDER, call);
                 }
-                Output::Recall => site.recalled(Recalled::Receipts(Vec::new())),
+                Output::Recall => site.recalled(Recalled::Receipts(Vec::new(), Vec::new())),
                 Output::RecallCopies(..) => site.recalled(Recalled::Copies(Vec::new(), None)),
                 Output::RememberLosses(losses) => has_saved_loss = !losses.is_empty(),
                 _ => {}

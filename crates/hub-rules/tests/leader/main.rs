@@ -30,6 +30,7 @@ mod left_out;
 mod limited;
 mod limits;
 mod links;
+mod list_receipts;
 mod lists;
 mod long_leases;
 mod long_requests;

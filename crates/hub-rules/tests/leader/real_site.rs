@@ -9,6 +9,8 @@ pub struct RealSite {
     pub rules: site::Site,
     number: u16,
     receipts: Vec<Receipt>,
+    /// The receipts for the lists that it has sent since it began.
+    pub lists: Vec<ListReceipt>,
     copies: Vec<SealedCopies>,
     /// How many bytes of copies it has given back.
     pub given: usize,
@@ -48,6 +50,7 @@ impl RealSite {
             rules: site::Site::new(settings, memory),
             number,
             receipts: past.readable(number),
+            lists: Vec::new(),
             copies: past.copies(number),
             given: 0,
             outcomes: Vec::new(),
@@ -91,7 +94,7 @@ impl RealSite {
                 script.say(self.number, message);
             }
             site::Output::Recall => {
-                let receipts = site::Recalled::Receipts(self.receipts.clone());
+                let receipts = site::Recalled::Receipts(self.receipts.clone(), self.lists.clone());
                 self.rules.recalled(receipts);
             }
             site::Output::RecallCopies(turn, _) => {
@@ -100,7 +103,14 @@ impl RealSite {
                 self.rules.recalled(site::Recalled::Copies(copies, None));
             }
             site::Output::Finish(id, outcome) => self.outcomes.push((id, outcome)),
-            site::Output::Save { then, .. } => self.outcomes.extend(then),
+            site::Output::Save { notes, then, .. } => {
+                self.lists
+                    .extend(notes.into_iter().filter_map(|note| match note {
+                        site::Note::List(list) => Some(list),
+                        _ => None,
+                    }));
+                self.outcomes.extend(then);
+            }
             site::Output::Hangup => panic!("site {} has hung up", self.number),
             _ => {}
         }

@@ -158,6 +158,8 @@ pub struct Script {
     pub stalled: BTreeSet<u16>,
     /// For each site, the last version that it will say it has received, when it next speaks.
     pub unanswered: BTreeMap<u16, LogIndex>,
+    /// Every list that a site has sent, from which it fills in the stubs of its receipts.
+    pub orders: Vec<(u16, Vec<ErasureOrder>)>,
 }
 
 impl Script {
@@ -199,6 +201,7 @@ impl Script {
             bookmarks: BTreeMap::new(),
             stalled: BTreeSet::new(),
             unanswered: BTreeMap::new(),
+            orders: Vec::new(),
         };
         script.hub.observe(0, entries, 0);
         script.write_all();
@@ -289,10 +292,24 @@ impl Script {
     pub fn readable(&self, site: u16) -> Vec<Receipt> {
         let said = self.said.iter().filter(|(to, _)| *to == site);
         let receipts = said.flat_map(|(_, message)| match message {
-            ToSite::Erase { requests, .. } | ToSite::Receipts(requests) => &requests[..],
-            _ => &[],
+            ToSite::Erase { requests, .. } | ToSite::Receipts(requests) => requests.clone(),
+            ToSite::Stubs(_, stubs) => {
+                let lists = stubs.iter().map(|stub| self.fill_in(site, stub));
+                lists
+                    .flat_map(|list| RECEIPT_KEY.open_list(&list).unwrap())
+                    .collect()
+            }
+            _ => Vec::new(),
         });
-        receipts.copied().collect()
+        receipts.collect()
+    }
+
+    /// A script gives many calls one number, so this finds the call by the stub's tag.
+    pub fn fill_in(&self, site: u16, stub: &ListStub) -> ListReceipt {
+        let sent = self.orders.iter().filter(|(sender, _)| *sender == site);
+        let mut lists = sent.filter_map(|(_, orders)| stub.fill_in(orders));
+        let genuine = lists.find(|list| RECEIPT_KEY.open_list(list).is_some());
+        genuine.expect("a stub is for a call that its site has made")
     }
 
     /// All that `site` could give back, sealed or not.
@@ -310,6 +327,9 @@ impl Script {
     }
 
     fn send(&mut self, site: u16, message: ToHub) {
+        if let ToHub::Call(_, Call::Erase(orders)) = &message {
+            self.orders.push((site, orders.clone()));
+        }
         if let Some(log_index) = self.unanswered.remove(&site)
             && !matches!(message, ToHub::Hello(_))
         {

@@ -31,7 +31,7 @@ fn holders_and_then_keepers_are_sent_a_storm_before_its_receipts_are_made() {
         let mut kinds = Vec::from_iter(outputs.iter().filter_map(|output| match output {
             Output::Send(_, ToSite::Erase { .. }) => Some("erasure"),
             Output::Send(_, ToSite::Page { .. }) => Some("copies"),
-            Output::Send(_, ToSite::Receipts(_)) => Some("receipts"),
+            Output::Send(_, ToSite::Stubs(..)) => Some("receipts"),
             _ => None,
         }));
         kinds.dedup();

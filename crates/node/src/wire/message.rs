@@ -62,7 +62,7 @@ impl Message for ToSite {
             ) => false,
             other => matches!(
                 other,
-                Self::Erase { .. } | Self::Receipts(_) | Self::Reply(..)
+                Self::Erase { .. } | Self::Receipts(_) | Self::Stubs(..) | Self::Reply(..)
             ),
         }
     }

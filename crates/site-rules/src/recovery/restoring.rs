@@ -3,7 +3,7 @@
 
 use std::collections::VecDeque;
 
-use tamsin_protocol::{Call, CallId, Receipt, ToHub, Turn};
+use tamsin_protocol::{Call, CallId, LISTED_MAX, ListReceipt, Receipt, ToHub, Turn};
 
 use crate::core::Core;
 use crate::interface::{Output, Recalled};
@@ -18,6 +18,8 @@ pub(crate) struct Restoring {
     /// Where the copies of the present turn go on, unless they have all been given back.
     copies_from: Option<u64>,
     receipts: VecDeque<Receipt>,
+    /// Their requests follow no link, so they can come last.
+    lists: VecDeque<ListReceipt>,
     /// The call that it waits for, unless it waits for the disk.
     call: Option<CallId>,
 }
@@ -31,6 +33,7 @@ impl Restoring {
             turns: &[Turn::Withdrawals, Turn::Links, Turn::Requests],
             copies_from: gives_copies.then_some(0),
             receipts: VecDeque::new(),
+            lists: VecDeque::new(),
             call: None,
         }
     }
@@ -45,9 +48,9 @@ impl Restoring {
 
     pub(crate) fn recalled(&mut self, core: &mut Core, recalled: Recalled) {
         match recalled {
-            Recalled::Receipts(mut receipts) => {
+            Recalled::Receipts(mut receipts, lists) => {
                 receipts.sort_by_key(Receipt::turn);
-                self.receipts = receipts.into();
+                (self.receipts, self.lists) = (receipts.into(), lists.into());
             }
             Recalled::Unreadable(_) => return,
             Recalled::Copies(copies, next) => {
@@ -72,8 +75,23 @@ impl Restoring {
                 let receipts = self.receipts.drain(..due.min(RESTORED_MAX)).collect();
                 return self.send(core, Call::RestoreRequests(receipts));
             }
+            if later.is_empty() && !self.lists.is_empty() {
+                let lists = self.take_lists();
+                return self.send(core, Call::RestoreLists(lists));
+            }
             (self.turns, self.copies_from) = (later, self.gives_copies.then_some(0));
         }
+    }
+
+    fn take_lists(&mut self) -> Vec<ListReceipt> {
+        let (mut lists, mut requests) = (Vec::new(), 0);
+        while requests + LISTED_MAX <= RESTORED_MAX
+            && let Some(list) = self.lists.pop_front()
+        {
+            requests += list.pseudonyms().len().max(1);
+            lists.push(list);
+        }
+        lists
     }
 
     fn send(&mut self, core: &mut Core, call: Call) {

@@ -445,3 +445,43 @@ fn an_added_log_that_cannot_be_read_stops_no_start_and_is_never_deleted() {
     start().0.forget_added();
     assert_eq!(start().1.added.heads, [None]);
 }
+
+impl RecoveryLog {
+    /// The single receipts that it would give back.
+    fn requests(&self) -> io::Result<Vec<tamsin_protocol::Receipt>> {
+        match self.recall_receipts()? {
+            Recalled::Receipts(receipts, _) => Ok(receipts),
+            _ => unreachable!("it was asked for receipts"),
+        }
+    }
+}
+
+#[test]
+fn damage_to_the_receipts_of_a_list_costs_only_the_one_hit() {
+    let pseudonyms = (0..=u8::MAX).map(|number| Pseudonym([number; 16]));
+    let origin = tamsin_protocol::Origin {
+        requester: Tag::default(),
+        erased_with: None,
+    };
+    let requests = pseudonyms.clone().enumerate();
+    let requests = requests.map(|(place, id)| (place, ErasureRequest::new(id, u64::MAX), origin));
+    let governance = Governance::new("test", &[], None, Default::default());
+    let stubs = ReceiptKey([0; 32]).issue_stubs(requests, governance.membership());
+    let orders = Vec::from_iter(pseudonyms.map(Into::into));
+    let mut lists = Vec::from_iter(stubs.iter().map(|stub| stub.fill_in(&orders).unwrap()));
+    let notes = Vec::from_iter(lists.iter().cloned().map(Note::List));
+
+    let dir = tempfile::tempdir().unwrap();
+    (start(dir.path()).unwrap().0.save(head(1), &notes, true)).unwrap();
+    let path = dir.path().join(FOLDER).join(NOTES);
+    let bytes = fs::read(&path).unwrap().len();
+    assert!(bytes < 22 * orders.len());
+    flip(&path, bytes * 3 / 8);
+
+    let (recovery_log, memory) = start(dir.path()).unwrap();
+    let lacking = Vec::from_iter(notes.iter().map(|note| memory.lacks(note)));
+    assert_eq!(lacking, [false, true, false, false]);
+    lists.remove(1);
+    let recalled = recovery_log.recall_receipts().unwrap();
+    assert!(matches!(recalled, Recalled::Receipts(_, found) if found == lists));
+}

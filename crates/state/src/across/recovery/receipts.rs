@@ -4,7 +4,7 @@
 use std::collections::{BTreeSet, HashSet};
 
 use itertools::Itertools;
-use tamsin_protocol::{ErasureRequest, Pseudonym, Remark, Subject};
+use tamsin_protocol::{ErasureRequest, Origin, Pseudonym, Remark, Subject};
 
 use crate::erasures::Located;
 use crate::{State, ends};
@@ -56,6 +56,14 @@ impl State {
             .collect();
         subjects.extend(members.into_iter().map(|member| self.subject_of(member)));
         subjects
+    }
+
+    /// The request for `pseudonym` and its origin, if [`Self::subjects_for`] would give only those.
+    pub fn lone_request(&self, pseudonym: Pseudonym) -> Option<(ErasureRequest, Origin)> {
+        match self.subject_of(self.erasures.locate(pseudonym)?) {
+            Subject::Attributed(request, origin) if !request.linked => Some((request, origin)),
+            _ => None,
+        }
     }
 
     fn linked_requests(&self, erased: &[Located]) -> impl Iterator<Item = ErasureRequest> {
