@@ -141,7 +141,11 @@ impl Calls {
         let has_room =
             self.queue.len() + self.lookups.len() < QUEUE_CALLS_MAX && self.bytes < QUEUE_BYTES_MAX;
         if has_room {
-            let bytes = encoded_bytes(&call);
+            let bytes = match &call {
+                // A list travels in runs, but is held and written order by order.
+                Call::Erase(orders) => encoded_bytes(orders),
+                other => encoded_bytes(other),
+            };
             self.bytes += bytes;
             match &call {
                 Call::Query(Query::Erasures { pseudonyms, .. })

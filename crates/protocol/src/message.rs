@@ -210,7 +210,7 @@ impl Hello {
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum Call {
     /// Accepts requests.
-    Erase(Vec<ErasureOrder>),
+    Erase(#[serde(with = "crate::orders")] Vec<ErasureOrder>),
     /// Makes or withdraws links.
     Link(LinkChange),
     /// Adds all of `pseudonyms` to the roster, whose root then is the committed one, or adds none.

@@ -7,7 +7,7 @@ use ed25519_dalek::VerifyingKey;
 use tamsin_protocol::governance::{Governance, Unsound};
 use tamsin_protocol::{
     CallId, Commitment, Configuration, Digest, ListStub, Millis, Pseudonym, Query, Quota, Receipt,
-    Reply, SignedConfiguration, SignedHead, SiteId, ToHub,
+    Reply, SignedConfiguration, SignedHead, SiteId, ToHub, time_for_list,
 };
 use tamsin_transparency::Hash;
 
@@ -81,6 +81,8 @@ pub(super) struct Core {
 pub(super) struct Pending {
     pub(super) request: ClientRequest,
     pub(super) deadline: Millis,
+    /// How far signs of a working quorum may put the deadline off.
+    latest_deadline: Millis,
 }
 
 /// The enrolments that this site may have to take back.
@@ -324,17 +326,29 @@ impl Core {
             ClientRequest::Query(Query::Deposits(_)) => DEPOSITS_WAIT_MS,
             _ => 0,
         };
+        let orders = match &request {
+            ClientRequest::Erase(orders) => orders.len(),
+            _ => 0,
+        };
         self.requests.insert(
             id,
             Pending {
                 request,
                 deadline: now + DEADLINE_MS + wait_ms,
+                latest_deadline: now + time_for_list(orders, DEADLINE_MS) + wait_ms,
             },
         );
         if self.requests.len() > REQUESTS_MAX {
             self.give_up(id, "too many requests are waiting for the ledger".into());
         }
         id
+    }
+
+    /// A quorum of hubs has just answered. A long list that still waits is then only slow to cross a link.
+    pub(super) fn give_long_lists_time(&mut self, now: Millis) {
+        for pending in self.requests.values_mut() {
+            pending.deadline = (now + DEADLINE_MS).clamp(pending.deadline, pending.latest_deadline);
+        }
     }
 
     pub(super) fn expire_requests(&mut self, now: Millis) {

@@ -175,6 +175,7 @@ impl Session {
             } => {
                 (core.hubs_voting, core.trouble) = (hubs_voting, None);
                 self.lease_trouble = None;
+                core.give_long_lists_time(now);
                 if self.consented_after.take_if(|at| *at < asked_at).is_some() {
                     core.recovery = None;
                 }

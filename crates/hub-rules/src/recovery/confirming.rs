@@ -1,6 +1,6 @@
 //! Holds each reply back until a quorum of the keepers has saved what it reports.
 
-use tamsin_protocol::{Millis, Reach, Reply, SiteId, ToSite};
+use tamsin_protocol::{Millis, Reach, Reply, SiteId, ToSite, time_for_list};
 use tamsin_state::State;
 
 use super::keeping::{Keeping, Mark};
@@ -59,6 +59,8 @@ struct Held {
     message: ToSite,
     rests_on: Mark,
     since: Millis,
+    /// How far a quorum has come, and since when.
+    progress: (Reach, Millis),
 }
 
 impl Held {
@@ -71,6 +73,18 @@ impl Held {
             // A newcomer that was denied would delete its key. One that hears nothing applies again.
             (_, false) => vec![Output::Close(self.link)],
         }
+    }
+
+    /// A long list has more time, for as long as the keepers go on saving its pages.
+    fn is_overdue(&mut self, keeping: &Keeping, now: Millis) -> bool {
+        if self.progress.0 != keeping.kept.reach {
+            self.progress = (keeping.kept.reach, now);
+        }
+        let orders = match &self.message {
+            ToSite::Reply(_, Reply::Accepted(statuses)) => statuses.len(),
+            _ => 0,
+        };
+        now >= (self.since + time_for_list(orders, DEADLINE_MS)).min(self.progress.1 + DEADLINE_MS)
     }
 
     fn is_saved(&self, state: &State, keeping: &Keeping, now: Millis) -> bool {
@@ -138,6 +152,7 @@ impl Confirmations {
             message,
             rests_on: report.rests_on(state),
             since: now,
+            progress: (keeping.kept.reach, now),
         };
         if held.is_saved(state, keeping, now) {
             return held.into_outputs(true);
@@ -154,7 +169,7 @@ impl Confirmations {
     pub(crate) fn release(&mut self, state: &State, keeping: &Keeping, now: Millis) -> Vec<Output> {
         let mut outputs = Vec::new();
         let is_due =
-            |held: &mut Held| now >= held.since + DEADLINE_MS || held.is_saved(state, keeping, now);
+            |held: &mut Held| held.is_overdue(keeping, now) || held.is_saved(state, keeping, now);
         for held in self.held.extract_if(.., is_due) {
             let is_saved = held.is_saved(state, keeping, now);
             outputs.extend(held.into_outputs(is_saved));

@@ -33,6 +33,7 @@ mod links;
 mod list_receipts;
 mod lists;
 mod long_leases;
+mod long_lists;
 mod long_requests;
 mod lookups;
 mod losses;

@@ -1,0 +1,82 @@
+//! How a list of orders travels, and how long it may take.
+//!
+//! The orders of a storm differ only in their pseudonyms, and a site compresses nothing. So a run of
+//! such orders names its requester once, and then takes 16 bytes for each instead of 24.
+
+use std::borrow::Cow;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::{ErasureOrder, Millis, Pseudonym, Tag};
+
+/// A list of this many orders, and its copies, cross even a narrow link in the time that any call has.
+pub const SHORT_LIST_ORDERS: usize = 5_000;
+
+/// The longest that a list of so many `orders` may take, if a short one has `short_ms`. It has that
+/// long only while something shows that it is getting on.
+pub fn time_for_list(orders: usize, short_ms: Millis) -> Millis {
+    short_ms * orders.div_ceil(SHORT_LIST_ORDERS).max(1) as Millis
+}
+
+#[derive(Serialize, Deserialize)]
+enum Run<'a> {
+    /// Orders of one requester that rest on no review and approve no draft.
+    Plain(Tag, Vec<Pseudonym>),
+    Other(Cow<'a, ErasureOrder>),
+}
+
+pub(crate) fn serialize<S: Serializer>(
+    orders: &[ErasureOrder],
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    let is_plain = |order: &ErasureOrder| order.reviewed.is_none() && order.approves.is_none();
+    let runs = orders
+        .chunk_by(|one, next| is_plain(one) && is_plain(next) && one.requester == next.requester);
+    let runs = runs.map(|run| match is_plain(&run[0]) {
+        true => Run::Plain(
+            run[0].requester,
+            run.iter().map(|it| it.pseudonym).collect(),
+        ),
+        false => Run::Other(Cow::Borrowed(&run[0])),
+    });
+    Vec::from_iter(runs).serialize(serializer)
+}
+
+pub(crate) fn deserialize<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Vec<ErasureOrder>, D::Error> {
+    let mut orders = Vec::new();
+    for run in Vec::<Run>::deserialize(deserializer)? {
+        match run {
+            Run::Plain(requester, pseudonyms) => {
+                orders.extend(pseudonyms.into_iter().map(|pseudonym| ErasureOrder {
+                    requester,
+                    ..pseudonym.into()
+                }))
+            }
+            Run::Other(order) => orders.push(order.into_owned()),
+        }
+    }
+    Ok(orders)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Call, encoded_bytes};
+
+    #[test]
+    fn orders_arrive_as_they_were_sent_and_plain_ones_take_only_their_pseudonyms() {
+        let order = |number: u8| ErasureOrder {
+            requester: Tag([number / 4; 6]),
+            reviewed: (number % 7 < 2).then(|| vec![Pseudonym([0; 16]); usize::from(number % 2)]),
+            ..Pseudonym([number; 16]).into()
+        };
+        let call = Call::Erase((0..30).map(order).collect());
+        let bytes = postcard::to_stdvec(&call).unwrap();
+        assert_eq!(postcard::from_bytes(&bytes), Ok(call));
+
+        let storm = Call::erase(vec![Pseudonym([1; 16]); 1_000]);
+        assert!(encoded_bytes(&storm) < 16 * 1_000 + 20);
+    }
+}
