@@ -1,20 +1,32 @@
 //! A list that only grows.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::{Map, Table, Tables, Value};
 
 /// This many items share a row, since most are smaller than a row's key.
 const ROW_ITEMS: usize = 32;
 
+type Row<T> = Arc<Vec<T>>;
+
 /// A list that only grows. Its last `KEPT` saved rows, of 32 items each, stay in memory too.
-#[derive(Clone, Serialize, Deserialize)]
+///
+/// A storm asks for each of its items over a hundred times. So as many of the newest rows also lie in an
+/// array, where they need no search. Changes to those reach the map only when the tables are listed.
+#[derive(Clone, Deserialize)]
 #[serde(bound = "T: Value")]
 pub struct List<T, const KEPT: usize = { 1 << 12 }> {
     len: usize,
-    rows: Map<usize, Arc<Vec<T>>, KEPT>,
+    rows: Map<usize, Row<T>, KEPT>,
+    /// The last rows, each with whether `rows` lacks its latest change.
+    #[serde(skip)]
+    newest: Arc<VecDeque<(Row<T>, bool)>>,
+    /// Whether `rows` may lack any.
+    #[serde(skip)]
+    has_changes: bool,
 }
 
 impl<T, const KEPT: usize> Default for List<T, KEPT> {
@@ -22,6 +34,8 @@ impl<T, const KEPT: usize> Default for List<T, KEPT> {
         Self {
             len: 0,
             rows: Map::default(),
+            newest: Arc::default(),
+            has_changes: false,
         }
     }
 }
@@ -46,6 +60,14 @@ impl<T: Value, const KEPT: usize> List<T, KEPT> {
     /// The item at `index`, which must be in the list.
     #[inline]
     pub fn at(&self, index: usize) -> T {
+        match (index / ROW_ITEMS).checked_sub(self.first_newest()) {
+            Some(place) => self.newest[place].0[index % ROW_ITEMS].clone(),
+            None => self.older_at(index),
+        }
+    }
+
+    #[inline(never)]
+    fn older_at(&self, index: usize) -> T {
         let row = self.rows.find(index / ROW_ITEMS);
         row.expect("the index is in the list")[index % ROW_ITEMS].clone()
     }
@@ -55,24 +77,65 @@ impl<T: Value, const KEPT: usize> List<T, KEPT> {
         &mut self.row_mut(index)[index % ROW_ITEMS]
     }
 
+    /// The number of the first row in `newest`.
+    #[inline]
+    fn first_newest(&self) -> usize {
+        self.len.div_ceil(ROW_ITEMS) - self.newest.len()
+    }
+
     fn row_mut(&mut self, index: usize) -> &mut Vec<T> {
-        let row = self.rows.get_mut(index / ROW_ITEMS);
-        Arc::make_mut(row.expect("the index is in the list"))
+        let Some(place) = (index / ROW_ITEMS).checked_sub(self.first_newest()) else {
+            let row = self.rows.get_mut(index / ROW_ITEMS);
+            return Arc::make_mut(row.expect("the index is in the list"));
+        };
+        let (row, is_changed) = &mut Arc::make_mut(&mut self.newest)[place];
+        (*is_changed, self.has_changes) = (true, true);
+        Arc::make_mut(row)
     }
 
     /// Appends an item.
     pub fn push(&mut self, item: T) {
-        if self.len.is_multiple_of(ROW_ITEMS) {
-            let row = Arc::new(Vec::with_capacity(ROW_ITEMS));
-            self.rows.insert(self.len / ROW_ITEMS, row);
+        if !self.len.is_multiple_of(ROW_ITEMS) {
+            self.row_mut(self.len).push(item);
+        } else {
+            let mut row = Vec::with_capacity(ROW_ITEMS);
+            row.push(item);
+            let first = self.first_newest();
+            let newest = Arc::make_mut(&mut self.newest);
+            newest.push_back((Arc::new(row), true));
+            self.has_changes = true;
+            if newest.len() > KEPT
+                && let Some((row, true)) = newest.pop_front()
+            {
+                self.rows.insert(first, row);
+            }
         }
-        self.row_mut(self.len).push(item);
         self.len += 1;
+    }
+
+    /// Gives the map every change that it lacks.
+    fn write_back(&mut self) {
+        if std::mem::take(&mut self.has_changes) {
+            let first = self.first_newest();
+            for (number, (row, is_changed)) in (first..).zip(Arc::make_mut(&mut self.newest)) {
+                if std::mem::take(is_changed) {
+                    self.rows.insert(number, Arc::clone(row));
+                }
+            }
+        }
     }
 
     /// The items, oldest first.
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = T> + ExactSizeIterator + Clone {
         (0..self.len).map(|index| self.at(index))
+    }
+}
+
+impl<T: Value, const KEPT: usize> Serialize for List<T, KEPT> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut whole = self.clone();
+        whole.write_back();
+        (whole.len, whole.rows).serialize(serializer)
     }
 }
 
@@ -84,6 +147,7 @@ impl<T: Value, const KEPT: usize> Extend<T> for List<T, KEPT> {
 
 impl<T: Value, const KEPT: usize> Tables for List<T, KEPT> {
     fn list_tables<'a>(&'a mut self, found: &mut Vec<&'a mut dyn Table>) {
+        self.write_back();
         self.rows.list_tables(found);
     }
 }

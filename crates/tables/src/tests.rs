@@ -10,7 +10,7 @@ type TestKey = (u8, Option<u16>);
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Owner {
     map: Map<TestKey, u32>,
-    list: List<u32>,
+    list: List<u32, 2>,
     unlisted: Map<TestKey, u32>,
 }
 

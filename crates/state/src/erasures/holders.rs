@@ -213,11 +213,11 @@ impl Erasures {
         by_site(&self.debtors, index as u32).map(|(site, _)| site)
     }
 
-    /// Where `pseudonym` stands at `site`.
-    pub fn listing(&self, site: SiteId, pseudonym: Pseudonym) -> RosterStatus {
-        match self.assigned_index(pseudonym) {
+    /// Where `key` stands at `site`.
+    pub fn listing(&self, site: SiteId, key: impl ErasureKey) -> RosterStatus {
+        match self.assigned_index(key) {
             Some(index) => self.listing_at(site, index),
-            None => (self.holding(site, pseudonym)).unwrap_or(RosterStatus::Held(None)),
+            None => (self.holding(site, key.pseudonym())).unwrap_or(RosterStatus::Held(None)),
         }
     }
 

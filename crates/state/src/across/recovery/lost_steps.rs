@@ -61,7 +61,7 @@ impl State {
         }
         let identifier = erased.pseudonym;
         let has_purged = |&site: &SiteId| {
-            let listing = self.erasures.listing(site, identifier);
+            let listing = self.erasures.listing(site, erased);
             matches!(listing, RosterStatus::Purged | RosterStatus::Attested)
         };
         let purges = &self.recovery.earlier_completions.purges;
