@@ -10,6 +10,7 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::FileExt;
+use std::panic::resume_unwind;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
@@ -102,14 +103,19 @@ impl PairedFile {
             let mut twins = self.twins();
             twins.iter_mut().for_each(|it| it.sync_with(self, length));
         };
-        // The twins are synced meanwhile, so that no request waits longer for them.
+        let sync_spare = || self.repeat_in_spare(File::sync_data);
+        // All the copies are synced at once, so that no request waits for more than one sync.
         std::thread::scope(|scope| {
-            let helper = std::thread::Builder::new().stack_size(HELPER_STACK_BYTES);
-            if !self.twins().is_empty() && helper.spawn_scoped(scope, sync_twins).is_err() {
+            let helper = || std::thread::Builder::new().stack_size(HELPER_STACK_BYTES);
+            if !self.twins().is_empty() && helper().spawn_scoped(scope, sync_twins).is_err() {
                 sync_twins();
             }
+            let spare = helper().spawn_scoped(scope, sync_spare);
             self.own.sync_data()?;
-            self.repeat_in_spare(File::sync_data)
+            match spare {
+                Ok(helper) => helper.join().unwrap_or_else(|panic| resume_unwind(panic)),
+                Err(_) => sync_spare(),
+            }
         })
     }
 
