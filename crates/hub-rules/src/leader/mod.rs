@@ -268,6 +268,7 @@ impl LeaderState {
         for (site, page) in self.keeping.due_pages(state, now) {
             self.tell(state, outputs, site, page);
         }
+        self.confirmations.note_sealed(state, &mut self.keeping);
     }
 
     /// Sends `site` a reply once the keepers have saved what it reports. The head goes ahead of it, so

@@ -161,6 +161,20 @@ impl Confirmations {
         Vec::new()
     }
 
+    /// Call this after pages were sealed. The copy of an erasure that is complete by then has none of its
+    /// steps, since those follow with its completion. If that is left to a later stretch, a reply that
+    /// rests on the copy must wait for the completion too.
+    pub(crate) fn note_sealed(&mut self, state: &State, keeping: &mut Keeping) {
+        for sealed in keeping.take_cut_short() {
+            let first_unsaved = sealed.start.max(keeping.kept.reach.requests);
+            for Held { rests_on, .. } in &mut self.held {
+                if first_unsaved < sealed.end.min(rests_on.reach.requests) {
+                    rests_on.reach.completions = state.reach().completions;
+                }
+            }
+        }
+    }
+
     pub(crate) fn forget(&mut self, link: LinkId) {
         self.held.retain(|held| held.link != link);
     }

@@ -485,6 +485,11 @@ impl Keeping {
         messages
     }
 
+    /// See [`Pages::cut_short`].
+    pub(super) fn take_cut_short(&mut self) -> Vec<std::ops::Range<usize>> {
+        std::mem::take(&mut self.pages.cut_short)
+    }
+
     fn seal_ahead(&mut self, state: &State) {
         for site in state.keepers() {
             if let Some((end, _)) = self.savers.get(site).and_then(|saver| saver.unsaved)

@@ -1,6 +1,7 @@
 //! Seals each stretch of the ledger's history once, however many keepers fetch it and when.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use tamsin_protocol::{Millis, Reach, ReceiptKey, SealedCopies};
 use tamsin_state::State;
@@ -46,12 +47,17 @@ pub(super) struct Pages {
     key: ReceiptKey,
     /// The newest comes first.
     stretches: VecDeque<Stretch>,
+    /// The requests of the stretches that were just sealed, and that end before the history does.
+    pub(super) cut_short: Vec<Range<usize>>,
 }
 
 impl Pages {
     pub(super) fn new(key: ReceiptKey) -> Self {
-        let stretches = VecDeque::new();
-        Self { key, stretches }
+        Self {
+            key,
+            stretches: VecDeque::new(),
+            cut_short: Vec::new(),
+        }
     }
 
     /// The copies that follow `reach`, and where they end. Sealing a long stretch holds the leader
@@ -112,6 +118,9 @@ impl Pages {
             .into_iter()
             .map(|subject| (subject, subject.sender_key(membership)));
         let copies = self.key.seal(with_senders);
+        if end != state.reach() {
+            self.cut_short.push(start.requests..end.requests);
+        }
         self.stretches.truncate(STRETCHES_MAX - 1);
         self.stretches.push_front(Stretch { start, end, copies });
     }

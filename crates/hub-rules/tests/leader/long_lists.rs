@@ -67,3 +67,72 @@ fn a_leader_waits_longer_for_a_long_list_only_while_the_keepers_save_pages() {
     assert!(matches!(reply, Reply::Accepted(_)) && took_ms > 6_000);
     assert_eq!(reply_with_slow_keepers(60_000), (Reply::Unkept, 5_000));
 }
+
+/// The list is complete before its last fences are sealed, so their times reach the keepers only with the completions.
+#[test]
+fn a_fence_that_the_completion_overtakes_is_reported_only_once_the_keepers_have_its_time() {
+    let (mut script, sites, list) = (
+        Script::founded(3),
+        [1, 2, 3],
+        patients(0..CALL_PATIENTS_MAX),
+    );
+    let enrol = Call::Enrol {
+        commitment: script.commitment(HOLDER, &list),
+        pseudonyms: list.clone(),
+    };
+    script.call(HOLDER, enrol);
+    script.offer(HOLDER, 0, "with the patients");
+    script.pass(1_000, &sites);
+    script.call(BYSTANDER, Call::erase(list.clone()));
+    let (last, state) = (list[list.len() - 1], script.hub.state());
+    script.offer(
+        HOLDER,
+        state.erasures().get(last).unwrap().accepted,
+        "without",
+    );
+    script.pass(500, &sites);
+
+    script.stalled.extend(sites);
+    script.said.clear();
+    sites.iter().for_each(|&site| script.cosign(site));
+    let fenced_ms = script.status(last).unwrap().fenced_ms;
+    assert!(fenced_ms.is_some());
+    let answer = Answer::Erasures(script.hub.state().status_list(SiteId(BYSTANDER), &[last]));
+    (script.hub).answer(script.now, BYSTANDER.into(), 0, Reply::Answer(answer));
+    let purge = Attested {
+        pseudonyms: list,
+        work: Work::Listed(Vec::new()),
+    };
+    script.say(HOLDER, script.attestation(HOLDER, vec![purge]));
+    assert_eq!(script.status(last).unwrap().stage, Stage::Complete);
+
+    // Slow keepers get one stretch in a page.
+    let mut saved = Vec::new();
+    while !(script.said.iter()).any(|(_, message)| matches!(message, ToSite::Reply(..))) {
+        script.pass(300, &sites);
+        for (site, message) in std::mem::take(&mut script.said) {
+            if let ToSite::Page { page, .. } = message {
+                saved.extend(page.copies);
+                script.say(site, ToHub::Kept(Some(page.next)));
+            }
+        }
+    }
+    assert!(matches!(
+        replies(&mut script, BYSTANDER)[..],
+        [Reply::Answer(_)]
+    ));
+    let has_time = |receipt: Receipt| match receipt.subject {
+        Subject::Account(account) if account.request.pseudonym == last => {
+            let completion = account.ending.map(|(times, _)| times.fenced_ms);
+            account.steps.fenced_ms.or(completion) == fenced_ms
+        }
+        _ => false,
+    };
+    let mut receipts = saved
+        .iter()
+        .flat_map(|copy| RECEIPT_KEY.unseal(copy).unwrap());
+    assert!(
+        receipts.any(has_time),
+        "no keeper has the time of the fence"
+    );
+}
