@@ -6,6 +6,17 @@ the sketch that we had before any code. F is the cost of one full retrain.
 
 The entries use today's names, but quote commands as they were run. To read the commits that they cite, see [the words](the-words.md).
 
+## The storm, and the last wrong answers
+
+[Where the storm stands](where-the-storm-stands.md) has what was met, what was missed, what is built and not yet taken, and every check.
+
+- [A list is one object](a-list-is-one-object.md) for its client, and goes [in one call](a-list-in-one-call.md). The hub makes [one read for each erasure](one-read-for-each-erasure.md). [What that gains](what-lists-and-trees-gain.md).
+- [Trees from counted bits](trees-from-counted-bits.md), [an earned weight that stays](an-earned-weight-stays.md), and [a score that outlasts a restart](a-score-that-outlasts-a-restart.md).
+- [Every leader begins an era](every-leader-begins-an-era.md), [a request is saved before its records go](a-request-is-saved-before-its-records-go.md), and [a purge that waited is dated by the end of its wait](held_purge_is_dated_too_early.md).
+- [Where "nothing stored" is kept](where-nothing-stored-is-kept.md), [a draft outlasts its roster](a-draft-outlasts-its-roster.md), and [a trail without its log](a-trail-without-its-log.md).
+- [A switch waits for a slow site](a-switch-waits-for-a-slow-site.md).
+- [Splitting `protocol`](splitting-protocol.md).
+
 ## Rules that replaced guesses
 
 After 58204880 we stopped patching four designs whose fixes kept breeding bugs. [Where those redesigns stand](where-the-redesigns-stand.md) has what was met, what was missed and every check.

@@ -1,6 +1,6 @@
 # Where do the redesigns stand?
 
-After 58204880 we set out to end every known bug that loses data or answers wrongly, by replacing four designs that guessed. This page has each aim, met or missed, and every check.
+After 58204880 we set out to end every known bug that loses data or answers wrongly, by replacing four designs that guessed. This page has each aim, met or missed, and every check. The wrong answers that it leaves open [have been mended since](where-the-storm-stands.md).
 
 ## The aims
 
@@ -30,5 +30,5 @@ Most decisions were argued, and only the chosen design was built. Their pages sa
 - **All checks then ran in a clean clone of 037ed266, and failed in two ways.**
   - Two upgrades halted with nothing lost. A request had come while the site was checking its trail, and the check took that request's line for one that the ledger had lost. Lines of the running process no longer count. `test_a_request_that_comes_while_the_trail_is_checked_halts_nothing` forces that order, and failed before.
   - `a_candidate_forgets_too_and_serves_only_once_told_to` got one answer from six of nine shards, at a load near 950. All three sites had that version, so the leader had probably published it without the slowest site's offer, as it does after a few seconds. **That is not proved, and not fixed.** We ran the test 16 more times to trace it, and it did not recur. It has since been [forced and fixed](a-switch-waits-for-a-slow-site.md).
-- **The reproductions of earlier releases' bugs** passed folder by folder on each redesign's own code, but for a few whose set-up it made impossible. They have not all run on the merged code.
+- **The reproductions of earlier releases' bugs** passed folder by folder on each redesign's own code, but for a few whose set-up it made impossible. On the merged code, 201 of the 203 that concern these designs passed. The other two stopped in their set-up, and an adapted copy of one of them passed.
 - No planted bug was run, and no GPU could be had.
