@@ -12,9 +12,6 @@ use crate::vectors::vectorised;
 /// In how many places an input can be cut.
 pub const QUANTILES: usize = 63;
 
-/// A stay's key is a hash of its first few measured hours.
-const HOURS_HASHED: usize = 4;
-
 /// No code counts as more than one in this many hours when cuts are placed. Many inputs are mostly
 /// "never measured", and all their cuts would otherwise fall there.
 const COMMONEST_ONE_IN: u64 = 16;
@@ -93,11 +90,12 @@ impl Hours {
     }
 }
 
-/// A hash of how the stay begins.
+/// A hash of all the stay's measured hours. Stays that shared a key would be thinned in the same hours,
+/// and an export may pad the beginning of each with the same values.
 pub fn key_of(stay: &[Row]) -> u64 {
-    let first = stay.iter().filter(|row| row.is_measured());
-    let values = first.take(HOURS_HASHED).flat_map(Row::measurements);
-    (values.filter(|value| !value.is_nan())).fold(0, |key, value| mix(key, value.to_bits().into()))
+    let bits = |value: f32| u64::from(if value.is_nan() { 0 } else { value.to_bits() });
+    let measured = stay.iter().filter(|row| row.is_measured());
+    measured.fold(0, |key, row| mix(key, row.values.map(bits).iter().sum()))
 }
 
 fn quantiles(counts: &[u32; 256]) -> impl Iterator<Item = u8> {

@@ -103,6 +103,23 @@ fn where_inputs_tell_nothing_the_risk_is_the_rate_of_sepsis() {
 }
 
 #[test]
+fn stays_that_begin_alike_are_thinned_each_in_its_own_way() {
+    let mut stays = stays(0..250);
+    let padding = stay(0)[..4].to_vec();
+    for stay in &mut stays {
+        stay[..4].copy_from_slice(&padding);
+    }
+    for (number, row) in (0..).zip(stays.iter_mut().flatten()) {
+        row.label = Some(mix(1, number).is_multiple_of(25));
+    }
+    let keys = std::collections::BTreeSet::from_iter(stays.iter().map(|it| hours::key_of(it)));
+    assert_eq!(keys.len(), stays.len());
+    let model = model(&trees(FEATURES, "depth=1,trees=100").unwrap(), &stays).unwrap();
+    let mean = model.risks(&stays[1]).iter().sum::<f64>() / 50.0;
+    assert!((0.032..0.048).contains(&mean), "{mean}");
+}
+
+#[test]
 fn the_bits_depend_on_no_order_and_on_no_slices() {
     let trees = trees(DEFAULT_FEATURES, "trees=40,draws=256").unwrap();
     let mut stays = wide_stays(&trees);
@@ -206,8 +223,8 @@ fn the_checkpoint_and_the_risks_are_those_of_the_first_version() {
             Vec::from_iter(risks.iter().map(|&risk| risk as f32))
         ),
         (
-            "f187fe4e5e16413499b5fa49c8fb9d67c89ba16efe3b85491c044eef0f72abea",
-            vec![0.010617647, 0.019650944, 0.37161946, 0.6857809]
+            "8295b2828088ac5df93665cdaa8c71e31c054918013f639506971fbc9a1a0b08",
+            vec![0.015090071, 0.0379222, 0.37367666, 0.6838816]
         )
     );
 }
