@@ -1,6 +1,6 @@
 # A purge that was held is dated too early
 
-**This bug is open.**
+**This bug is fixed.** A purge that waited is now dated by the entry that ended the wait, and its certificate shows that entry.
 
 **How it showed.** The chaos test `hospitals_that_number_their_own_patients_keep_every_promise` broke `never-early` once, on a starved machine.
 After a recovery that left a hospital out, an erasure had a `purged_at` from before hundreds of lookups that had found it unpurged. Times are in seconds.
@@ -25,8 +25,8 @@ before the patient's records left hospital 2. With a draft that an officer appro
 No state is reported early, and no record outlives its erasure.
 
 **The judge stays as it is.** It believes a date that no client saw before the loss only if no later lookup found the erasure unpurged. This date was false, so it was right
-to refuse it, though the promise that it named is not the one that broke. The chaos test can fail in this way again, if a wait ends just before a ledger is lost and a hospital is left out.
-The simulator checks when a purge is taken, but does not compare its date with the wait, and so never saw this.
+to refuse it, though the promise that it named is not the one that broke.
+The simulator checked when a purge is taken, but did not compare its date with the wait, and so never saw this.
 
 **The options.**
 
@@ -35,10 +35,22 @@ The simulator checks when a purge is taken, but does not compare its date with t
 | Date a held purge by the entry that ends the wait, in the state alone. | A certificate derives `purged_at` from its holders' signatures (`proven_times`), so it would contradict the status. |
 | Also put that date in the certificate's `reported_times`. | A verifier refuses those unless the ledger has lost entries, and would call the erasure `recovered`. |
 | Have the judge believe such a date. | It would hide a wrong answer. |
-| Date it by that entry, and have the certificate show the entry, signed by the hub as `first_fence` is. | This is the fix. It changes the certificate's format, which needs its own tests against earlier verifiers, and is yet to be made. |
+| Date it by that entry, and have the certificate show the entry, signed by the hub as `first_fence` is. | This is the fix. Only such certificates have the new format. |
+| Date *every* purge by the entry that takes it. | It needs no record of who waited. But a purge is also taken late after a halt, or when a large list is judged in steps, and earlier verifiers would refuse all those certificates, although their dates are true. |
 
-The new rule must begin at `Vocabulary::THIRD`, so that stored erasures keep their dates. It should cover every kind of `Hold`. After a cancelled draft, or a wait for the keepers,
+**The rule.** It begins at `Vocabulary::THIRD`, so stored erasures keep their dates. A wait that outlasts the upgrade gets the new date. It covers every kind of `Hold`. After a cancelled draft, or a wait for the keepers,
 the early date is true of the records. But clients have been told since then that there was no purge, and the judge would refuse that date too.
-The simulator should then demand that a purge which waited is dated no earlier than the end of the wait.
+An erasure notes in `purge_waited` that it was held, since a hold is forgotten when it is released, and a large release is judged only in later entries. The identifiers of one request share the verdict.
+If the holders' last attestation is itself in the entry that takes the purge, the two dates are one, and nothing is added.
 
-**The tests.** The two that call `require_the_date_of_the_last_purge` in `crates/hub-rules/tests/leader/open_bugs.rs` are strict expected failures. One approves a draft, and the other has the shape of the chaos run.
+**A case that the first design missed.** While a roster is unknown, no erasure gets as far as being held. A linked chart can be purged meanwhile, later than the erasure's own holders. So a purge also counts as having waited
+if any chart that may be the patient's was purged after its own date. That is looked up only for a purge that is taken later than its own date, so a storm does not pay for it.
+
+**The certificate.** `end_of_wait` is the entry's header with its proof of inclusion. The hub signs its index together with the remainder, under a new label, so an issuer can neither move it nor leave it out.
+`purged_at` is the time of the latest among that entry and the holders' purges, so leaving out an early purge still only makes it later. The binary encoding knows fields only by their order, so format 6 always has `first_fence` and `supplement` too.
+Times from a lost ledger still come in `reported_times`, and outrank the proven ones. An addendum waits for no hold, and keeps its own times.
+
+**What stays.** A purge that waited only for an unknown roster keeps the date of its last holder. That date is true of the patient's records, but clients saw no purge for a while after it.
+
+**The tests.** `crates/hub-rules/tests/leader/purge_dates.rs` has a history for each hold but the keepers', one of them in the shape of the chaos run. `crates/proof/src/certificate/wait_tests.rs` has the keepers' hold, the forgeries and the upgrade.
+The simulator demands that an erasure which stayed unpurged after its own holders had purged is dated by the entry that purges it. The planted bug `held-purge-dated-early` shows that it notices.

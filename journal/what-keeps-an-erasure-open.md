@@ -26,7 +26,7 @@ We argued these, and built only the last.
 
 The rule begins with the second vocabulary, so earlier entries complete what they did then. An erasure that a lost history had completed is never held, or its certificate would not come back.
 
-`purged_at` is still the time at which the last holder of the covered identifiers attested, because a certificate proves that time. So it can be earlier than the decision that let it be reported, as it already could after a roster was unknown.
+`purged_at` is still the time at which the last holder of the covered identifiers attested, because a certificate proves that time. So it can be earlier than the decision that let it be reported, as it already could after a roster was unknown. That was a wrong answer, and is [fixed](held_purge_is_dated_too_early.md).
 
 ## What clients see
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tamsin_protocol::{Addendum, ErasureStatus, Pseudonym, Stage};
+use tamsin_protocol::{Addendum, ErasureStatus, Pseudonym, RosterStatus, Stage, Vocabulary};
 use tamsin_state::State;
 
 use crate::Patients;
@@ -16,12 +16,42 @@ pub(crate) struct Completions {
     lost: Vec<BTreeMap<Pseudonym, ErasureStatus>>,
     /// While the ledger is halted, what it had said before that. Clients may have heard it.
     said_before_halt: Option<BTreeMap<Pseudonym, ErasureStatus>>,
+    /// The erasures that the last entry left unpurged, although their own holders had purged.
+    waiting: Patients,
 }
 
 impl Completions {
     pub fn roll_back(&mut self) {
         self.lost.push(std::mem::take(&mut self.said));
         self.said_before_halt = None;
+        self.waiting = Patients::default();
+    }
+
+    /// The erasures whose wait the last entry has ended, and whose purge an earlier entry dates.
+    pub fn dated_early(&mut self, ledger: &State, statuses: &[ErasureStatus]) -> Patients {
+        let erasures = ledger.erasures();
+        let purged = |id| erasures.get(id).map_or(0, |erasure| erasure.purged);
+        let ids = statuses.iter().map(|status| status.pseudonym);
+        let early = ids.filter(|&id| {
+            ledger.vocabulary() >= Vocabulary::THIRD
+                && self.waiting.has(id)
+                && (1..ledger.last_index()).contains(&purged(id))
+        });
+        let early = early.collect();
+        let has_purged = |id| {
+            let is_clean = |site| erasures.listing(site, id) == RosterStatus::Purged;
+            erasures.waiting_for(id).all(is_clean)
+                && ledger.status(id).is_some_and(|it| it.unknown.is_empty())
+        };
+        let waiting = statuses.iter().filter(|status| {
+            let mut members = erasures.members(status.pseudonym);
+            status.purged_ms.is_none()
+                && status.stage == Stage::Fenced
+                && !erasures.has_unjudged()
+                && members.all(|(member, _)| has_purged(member))
+        });
+        self.waiting = waiting.map(|status| status.pseudonym).collect();
+        early
     }
 
     pub fn was_complete_in_lost_history(&self, erasure: Pseudonym) -> bool {

@@ -61,6 +61,8 @@ pub enum Violation {
     Reopened(Patients),
     #[error("the completion of {0:?}, or a complete addendum to it, has changed")]
     CompletionChanged(Patients),
+    #[error("the purge of {0:?} is dated before the end of its wait")]
+    PurgeDatedEarly(Patients),
     #[error("an addendum to the erasure of {0:?} names a hospital that never listed them")]
     FalseAddendum(Patients),
     #[error("{0} stopped serving, though only a minority of hubs was lost")]
@@ -323,6 +325,8 @@ impl Oracle {
         self.fenced_earlier = fenced_earlier.map(|status| status.pseudonym).collect();
         let changed = self.completions.changed(&statuses, self.ledger.is_halted());
         self.forbid(changed, Violation::CompletionChanged);
+        let early = self.completions.dated_early(&self.ledger, &statuses);
+        self.forbid(early, Violation::PurgeDatedEarly);
         let falsely_named = completions::with_false_addenda(&self.ledger, &statuses);
         self.forbid(falsely_named, Violation::FalseAddendum);
         self.ever.add(self.in_ledger);

@@ -47,6 +47,7 @@ mod members;
 mod open_bugs;
 mod overlap;
 mod pace;
+mod purge_dates;
 mod purges;
 mod quotas;
 mod reach;

@@ -4,9 +4,7 @@
 use tamsin_protocol::*;
 use tamsin_site_rules as site;
 
-use crate::charts::{id, with_charts};
 use crate::doubts::started_without_a_site;
-use crate::last_steps::with_likely_match;
 use crate::links::ALIAS;
 use crate::losses::{holder, resumed_site_misses_its_load};
 use crate::lost_links::{alias_waits, erased_after, linked_in_doubt};
@@ -88,41 +86,4 @@ fn a_link_that_was_confirmed_in_doubt_is_followed_if_it_returns_after_a_cold_sta
     });
     assert!(control.status(ALIAS).is_some());
     assert!(!alias_waits(&cold), "BUG: the link is only a draft");
-}
-
-/// The erasure of `waiting` is not purged until chart 20 is, so it must not be dated before that.
-fn require_the_date_of_the_last_purge(mut script: Script, waiting: u8) {
-    let purged_ms = |script: &Script, chart| script.status(id(chart)).unwrap().purged_ms;
-    script.finish_charts(&[]);
-    assert_eq!(purged_ms(&script, waiting), None);
-    script.finish_charts(&[20]);
-    let [own, awaited] = [waiting, 20].map(|chart| purged_ms(&script, chart).unwrap());
-    assert!(
-        own >= awaited,
-        "BUG: the purge is dated {} ms before the one that it waited for",
-        awaited - own
-    );
-}
-
-#[test]
-#[should_panic(expected = "BUG")]
-fn a_purge_that_waited_for_an_approved_draft_is_dated_no_earlier_than_that_charts() {
-    let mut script = with_likely_match();
-    script.approve_draft_of(20);
-    require_the_date_of_the_last_purge(script, 10);
-}
-
-#[test]
-#[should_panic(expected = "BUG")]
-fn the_purge_of_an_id_that_nobody_holds_is_dated_no_earlier_than_that_of_a_linked_chart() {
-    let mut script = with_charts(&[]);
-    script.call(1, Call::erase([id(10)]));
-    script.finish_charts(&[]);
-    script.link_late(1, &[id(10), id(11)]);
-    script.enrol(2, id(20));
-    script.link_late(1, &[id(10), id(20)]);
-    script.call(2, Call::erase([id(11)]));
-    script.finish_charts(&[]);
-    script.call(1, Call::erase([id(20)]));
-    require_the_date_of_the_last_purge(script, 11);
 }

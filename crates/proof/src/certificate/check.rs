@@ -53,6 +53,7 @@ impl Evidence {
         let mut hubs = trust.hubs.iter();
         let hub = hubs.find(|hub| self.head.is_by(hub, &trust.origin));
         let hub = hub.ok_or(Invalid::UnsignedHead)?;
+        let end_of_wait = self.end_of_wait.as_ref();
         let is_signed = |steps| {
             let (id, head, supplement) = (self.id, self.head.head, self.supplement.as_ref());
             self.remainder.is_by(
@@ -62,6 +63,7 @@ impl Evidence {
                     head,
                     steps,
                     supplement,
+                    end_of_wait: end_of_wait.map(|entry| entry.header.log_index),
                 },
             )
         };
@@ -209,6 +211,15 @@ impl Evidence {
         if let Some(entry) = &self.first_fence {
             let missing = Invalid::NotInLedger("the first fence", entry.header.log_index);
             require(self.includes(entry), missing)?;
+        }
+        if let Some(entry) = &self.end_of_wait {
+            let ended = entry.header.log_index;
+            let missing = Invalid::NotInLedger("the end of the purge's wait", ended);
+            require(self.includes(entry), missing)?;
+            require(
+                ended <= log_index,
+                Invalid::Unproven("it was purged before it was complete"),
+            )?;
         }
         let fence = self.clearing.iter().map(|clearing| &clearing.fence_place);
         let attestations = self.holders.iter().map(|holder| &holder.attestation.place);

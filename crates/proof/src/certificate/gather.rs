@@ -29,6 +29,8 @@ pub(crate) struct ErasureEntries {
     first_fence: Stub,
     /// Whether the other entries do not show that fence.
     needs_first_fence: bool,
+    /// The entry that dates the purge, if that had to wait for more than its holders.
+    end_of_wait: Option<Stub>,
     completed: Stub,
     /// What is left of the person, and the log index at which that was so.
     remainder: (LogIndex, Remainder),
@@ -183,6 +185,7 @@ impl ErasureEntries {
         let needs_supplement = !(supplement.addenda.is_empty()
             && supplement.unsure.is_empty()
             && supplement.late_holdings.is_empty())
+            || own.purge_waited
             || supplement.serve_while_retraining_ms != Some(0)
             || supplement.outcome != plain_outcome(!holdings.is_empty(), &left);
         Some(Self {
@@ -193,6 +196,7 @@ impl ErasureEntries {
             holdings,
             first_fence: stub(first_fenced),
             needs_first_fence: first_fenced < fenced || delayed > fenced,
+            end_of_wait: own.purge_waited.then(|| stub(own.purged)),
             completed: stub(own.completed),
             remainder: (state.last_index(), left),
             supplement,
@@ -260,6 +264,7 @@ impl ErasureEntries {
             .transpose()?;
         let subject = Subject {
             supplement: supplement.as_ref(),
+            end_of_wait: self.end_of_wait.map(|entry| entry.log_index),
             id,
             head: head.head,
             steps: Some((
@@ -267,8 +272,14 @@ impl ErasureEntries {
                 first_fence.map(|entry| entry.log_index),
             )),
         };
-        let first_fence = first_fence.map(|entry| archive.open(entry).map(|opened| opened.header));
-        let first_fence = first_fence.transpose()?;
+        let mut show = |entry| {
+            archive
+                .open(entry)
+                .map(|it| included(roster_snapshot, it.header))
+        };
+        let first_fence = first_fence.map(&mut show).transpose()?;
+        let end_of_wait = self.end_of_wait.map(&mut show).transpose()?;
+        let completion = show(self.completed)?;
         let mut evidence = Evidence {
             id,
             head,
@@ -276,7 +287,7 @@ impl ErasureEntries {
             last_entry: included(roster_snapshot, roster_snapshot.header),
             request: self.own.request(archive, roster_snapshot)?,
             person: self.person(archive, roster_snapshot)?,
-            completion: included(roster_snapshot, archive.open(self.completed)?.header),
+            completion,
             membership: roster_snapshot.membership.clone(),
             rosters: rosters.collect(),
             clearing: (self.clearing)
@@ -284,8 +295,9 @@ impl ErasureEntries {
                 .transpose()?,
             holders,
             history: Default::default(),
-            first_fence: first_fence.map(|header| included(roster_snapshot, header)),
+            first_fence,
             supplement,
+            end_of_wait,
         };
         for size in evidence
             .earlier_heads()

@@ -14,6 +14,8 @@ mod supplement;
 #[cfg(test)]
 mod tests;
 mod times;
+#[cfg(test)]
+mod wait_tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -36,6 +38,7 @@ use crate::invalid::require;
 use crate::{Content, Explanation, Invalid};
 
 const FORMAT_WITH_SUPPLEMENT: &str = "tamsin certificate 5";
+const FORMAT_WITH_END_OF_WAIT: &str = "tamsin certificate 6";
 
 /// Proof that one erasure is complete.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -63,6 +66,7 @@ pub struct Summary {
     /// When no prediction could owe anything to the patient any more.
     pub fenced_at: String,
     /// When every holder had signed that the records and the checkpoints that saw them were gone.
+    /// If the purge had to wait for more than that, it is when the wait ended.
     pub purged_at: String,
     /// When the last holder had also purged and retrained.
     pub completed_at: String,
@@ -132,14 +136,22 @@ pub struct Evidence {
         deserialize_with = "if_present"
     )]
     pub first_fence: Option<Included>,
-    /// Only format 5 has this. `first_fence` is then present too, since the binary encoding knows
-    /// fields only by their order.
+    /// Only formats 5 and 6 have this. `first_fence` is then present too, since the binary encoding
+    /// knows fields only by their order.
     #[serde(
         default,
         skip_serializing_if = "Option::is_none",
         deserialize_with = "if_present"
     )]
     pub supplement: Option<Supplement>,
+    /// The entry that dates the purge, if that had to wait for more than `holders`. Only format 6 has
+    /// this, and `supplement` is then present too.
+    #[serde(
+        default,
+        skip_serializing_if = "Option::is_none",
+        deserialize_with = "if_present"
+    )]
+    pub end_of_wait: Option<Included>,
 }
 
 /// The hub's signature covers the field, so one that is damaged cannot pass for absent.
@@ -211,6 +223,10 @@ impl SignedRemainder {
 
     fn statement(subject: Subject, as_of: LogIndex, left: &Remainder) -> Vec<u8> {
         let Subject { id, head, .. } = subject;
+        if let Some(end_of_wait) = subject.end_of_wait {
+            let rest = (subject.steps, subject.supplement, end_of_wait);
+            return encode(&("tamsin remainder 4", id, as_of, left, head, rest));
+        }
         if let Some(supplement) = subject.supplement {
             let steps = subject.steps;
             return encode(&(
@@ -239,6 +255,8 @@ struct Subject<'a> {
     /// neither.
     steps: Option<(LogIndex, Option<LogIndex>)>,
     supplement: Option<&'a Supplement>,
+    /// See [`Evidence::end_of_wait`].
+    end_of_wait: Option<LogIndex>,
 }
 
 /// Who vouches for the entry that a certificate shows as the completion.
@@ -540,12 +558,17 @@ impl From<Evidence> for Certificate {
 
 impl Content for Certificate {
     const FORMAT: &str = "tamsin certificate 4";
-    const FORMATS: &[&str] = &[Self::FORMAT, FORMAT_WITH_SUPPLEMENT];
+    const FORMATS: &[&str] = &[
+        Self::FORMAT,
+        FORMAT_WITH_SUPPLEMENT,
+        FORMAT_WITH_END_OF_WAIT,
+    ];
 
     fn format(&self) -> &'static str {
-        match self.evidence.supplement {
-            Some(_) => FORMAT_WITH_SUPPLEMENT,
-            None => Self::FORMAT,
+        match (&self.evidence.supplement, &self.evidence.end_of_wait) {
+            (_, Some(_)) => FORMAT_WITH_END_OF_WAIT,
+            (Some(_), None) => FORMAT_WITH_SUPPLEMENT,
+            (None, None) => Self::FORMAT,
         }
     }
 

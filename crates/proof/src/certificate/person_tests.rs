@@ -22,7 +22,7 @@ fn enrolled() -> Story {
 }
 
 /// Takes these sites through every step, one site after the other.
-fn finish(story: &mut Story, sites: &[SiteId]) {
+pub fn finish(story: &mut Story, sites: &[SiteId]) {
     for &site in sites {
         story.publish_clean(site);
         story.fence([story.departure(site)]);
@@ -40,7 +40,7 @@ fn story() -> Story {
 
 /// Checks that the certificate is valid and agrees with the status.
 #[track_caller]
-fn certified(story: &Story, number: u32, holders: &[&str]) -> Evidence {
+pub fn certified(story: &Story, number: u32, holders: &[&str]) -> Evidence {
     let evidence = story.evidence(number, &story.roster_snapshot(&SITES));
     judge(evidence.clone()).unwrap();
     let (summary, status) = (

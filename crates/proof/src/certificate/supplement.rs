@@ -93,6 +93,7 @@ impl Certificate {
 
     pub(super) fn explain_supplement(&self, checked: &mut Vec<String>, trusted: &mut Vec<String>) {
         let evidence = &self.evidence;
+        trusted.extend(evidence.explain_end_of_wait());
         trusted.extend(evidence.explain_reported_times());
         if self.summary.serve_while_retraining_ms > Some(0) {
             trusted

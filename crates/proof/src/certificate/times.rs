@@ -5,7 +5,7 @@
 
 use tamsin_protocol::ErasureStatus;
 
-use super::{Evidence, Holder, Place, Times};
+use super::{Evidence, Holder, Included, Times};
 use crate::explanation::timestamp;
 
 impl Times {
@@ -25,21 +25,22 @@ impl Evidence {
         let accepted_ms = self.request.accepted_ms;
         let completion = self.completion.header;
         let requests = || self.identifiers().map(|(_, request)| request);
-        let time_ms = |places: &mut dyn Iterator<Item = &Place>| {
-            let last = places.max_by_key(|place| place.log_index());
-            last.unwrap_or(&self.request.place)
-                .time_ms()
-                .max(accepted_ms)
+        let time_ms = |entries: &mut dyn Iterator<Item = &Included>| {
+            let last = entries.max_by_key(|entry| entry.header.log_index);
+            let last = last.unwrap_or(&self.request.place.entry);
+            last.header.time_ms.max(accepted_ms)
         };
         // An identifier that nobody held is fenced by its request.
         let fence = self.clearing.iter().map(|clearing| &clearing.fence_place);
-        let fenced_ms = time_ms(&mut fence.chain(requests().map(|request| &request.place)));
+        let places = fence.chain(requests().map(|request| &request.place));
+        let fenced_ms = time_ms(&mut places.map(|place| &place.entry));
         let first_fence = self.first_fence.as_ref();
         let fenced_ms =
             first_fence.map_or(fenced_ms, |entry| entry.header.time_ms.max(accepted_ms));
         let is_in_time = |holder: &&Holder| !self.has_addendum(holder.site, holder.identifier);
         let in_time = self.holders.iter().filter(is_in_time);
-        let purged_ms = time_ms(&mut in_time.map(Holder::purge_place));
+        let purges = in_time.map(|holder| &holder.purge_place().entry);
+        let purged_ms = time_ms(&mut purges.chain(&self.end_of_wait));
         let completed_ms = completion.time_ms.max(fenced_ms).max(purged_ms);
         Times {
             accepted_ms,
@@ -54,7 +55,16 @@ impl Evidence {
         self.supplement.as_ref()?.reported_times
     }
 
-    /// What a verifier must take on trust about the times, if anything.
+    /// What a verifier must take on trust about a purge that waited.
+    pub(super) fn explain_end_of_wait(&self) -> Option<String> {
+        let ended = self.end_of_wait.as_ref()?.header.log_index;
+        Some(format!(
+            "The hub signed that the purge had to wait until entry {ended}, since the patient might \
+             have had records besides those of the holders shown here."
+        ))
+    }
+
+    /// What a verifier must take on trust about times that the ledger has lost.
     pub(super) fn explain_reported_times(&self) -> Option<String> {
         let proven = self.reported_times().map(|_| self.proven_times())?;
         Some(format!(

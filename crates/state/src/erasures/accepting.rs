@@ -37,6 +37,7 @@ impl Erasures {
             fenced: 0,
             first_fenced: 0,
             purged: 0,
+            purge_waited: false,
             completed: 0,
             outcome: None,
         };

@@ -30,9 +30,13 @@ impl Erasures {
     }
 
     pub(crate) fn hold(&mut self, held: Vec<(Located, Hold)>) {
-        let held = held.into_iter();
-        self.held
-            .extend(held.map(|(erased, hold)| (erased.index as usize, hold)));
+        for (erased, hold) in held {
+            let (index, erasure) = (erased.index as usize, self.at(erased));
+            self.held.insert(index, hold);
+            if erasure.purged == 0 && !erasure.purge_waited {
+                self.all.at_mut(index).1.purge_waited = true;
+            }
+        }
     }
 
     /// Has every erasure with this `hold` judged again.

@@ -28,6 +28,7 @@ pub(crate) use holds::Hold;
 use imbl::OrdSet;
 pub use located::ErasureKey;
 pub(crate) use located::Located;
+pub(crate) use purges::Purge;
 use serde::{Deserialize, Serialize};
 use tamsin_protocol::{Finding, LogIndex, Position, Pseudonym, SiteId, StaysDigest, Tag};
 use tamsin_tables::{Key, List, Map, Value, tables};
@@ -71,8 +72,12 @@ pub struct Erasure {
     /// Where that was first so. A holder that turns up later has the steps taken again for its proof.
     pub first_fenced: LogIndex,
     /// Where the last holder of the person first attested anything, or the request if there was none.
+    /// For a purge that waited, it is the entry that ended the wait.
     /// Once set, it never changes: a holder that turns up later gets an addendum.
     pub purged: LogIndex,
+    /// Whether the purge has had to wait for more than its own holders. Once it is taken, this says
+    /// whether the end of that wait dates it.
+    pub purge_waited: bool,
     /// Every identifier of the person is fenced, and every holder has attested. Once set, it never
     /// changes.
     pub completed: LogIndex,

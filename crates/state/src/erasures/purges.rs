@@ -1,10 +1,19 @@
 //! When the holders of a person had all purged, and which holders came too late for that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tamsin_protocol::{LogIndex, Pseudonym, SiteId};
 
 use super::{Erasures, Located, by_site};
+
+/// A purge that is about to be taken.
+pub(crate) struct Purge {
+    pub(crate) erased: Located,
+    /// See [`Erasure::purged`](super::Erasure::purged).
+    pub(crate) dated_by: LogIndex,
+    /// Whether that entry ended a wait for more than its own holders.
+    pub(crate) waited: bool,
+}
 
 impl Erasures {
     /// Where `site` attested its purge of `pseudonym`, if it did so before it had retrained.
@@ -45,8 +54,14 @@ impl Erasures {
         }
     }
 
-    /// Each purge that these identifiers' steps have finished, with the log index that dates it.
-    pub(crate) fn newly_purged(&self, stepped: &[usize]) -> Vec<(Located, LogIndex)> {
+    /// Where the last holder of any of these `erased` identifiers first attested anything, or zero.
+    pub(crate) fn last_purge(&self, erased: &BTreeSet<Pseudonym>) -> LogIndex {
+        let purges = erased.iter().flat_map(|&id| self.purges(self.index_of(id)));
+        purges.filter_map(|(_, at)| at).max().unwrap_or(0)
+    }
+
+    /// Each purge that these identifiers' steps have finished, dated by its own holders.
+    pub(crate) fn newly_purged(&self, stepped: &[usize]) -> Vec<Purge> {
         let purged = stepped
             .iter()
             .copied()
@@ -68,16 +83,21 @@ impl Erasures {
                 None => judge(),
             };
             if let Some(last) = verdict {
-                finished.push((self.located(index), last.unwrap_or(erasure.accepted)));
+                finished.push(Purge {
+                    erased: self.located(index),
+                    dated_by: last.unwrap_or(erasure.accepted),
+                    waited: false,
+                });
             }
         }
         finished
     }
 
-    pub(crate) fn mark_purged(&mut self, finished: Vec<(Located, LogIndex)>) {
-        for (erased, log_index) in finished {
-            let index = erased.index as usize;
-            self.all.at_mut(index).1.purged = log_index;
+    pub(crate) fn mark_purged(&mut self, finished: Vec<Purge>) {
+        for purge in finished {
+            let index = purge.erased.index as usize;
+            let erasure = &mut self.all.at_mut(index).1;
+            (erasure.purged, erasure.purge_waited) = (purge.dated_by, purge.waited);
             self.stepped.push(index);
         }
     }

@@ -8,6 +8,8 @@ use tamsin_protocol::{Claim, Pseudonym, Relation, SiteId, Traits};
 use crate::Graph;
 
 pub(crate) struct Outlook {
+    /// The erased identifiers that may be the person's.
+    pub(crate) erased: BTreeSet<Pseudonym>,
     pub(crate) awaits_draft: bool,
     /// The most that the holders of every one of them have done.
     pub(crate) reached: Option<Claim>,

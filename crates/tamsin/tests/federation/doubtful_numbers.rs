@@ -6,6 +6,7 @@ use anyhow::Result;
 use tamsin_client::Client;
 use tamsin_client::shapes::{Chart, Charts, ChartsReply, State};
 use tamsin_node::access::Role;
+use tamsin_proof::{Certificate, Signed};
 use tamsin_records::Stay;
 use tamsin_testbed::{Cluster, complete};
 use tokio::time::timeout;
@@ -206,6 +207,16 @@ async fn an_erasure_is_complete_only_once_the_draft_of_a_likely_match_is_decided
     }
     complete(site, &[id]).await?;
     assert_eq!(held(cluster.site(2)).await?, "BCD");
+
+    // The purge is dated by the end of its wait, in the certificate too.
+    let purged_at = site.erasure(id).await?.purged_at.unwrap();
+    let awaited = cluster.site(2).erase(&ids(&["A"]), State::Complete).await?;
+    assert!(purged_at >= site.erasure(awaited[0].id).await?.purged_at.unwrap());
+    let file = site.certificate(id).await?;
+    let certificate = Signed::<Certificate>::parse(&file)?.content;
+    assert_eq!(certificate.summary.purged_at, purged_at.to_string());
+    std::fs::write(cluster.dir().join("certificate.json"), file)?;
+    tamsin(cluster.dir(), "verify certificate.json --trust trust.json").succeeds();
     Ok(())
 }
 

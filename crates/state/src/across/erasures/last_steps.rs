@@ -6,14 +6,14 @@
 //! judged at the end of each entry, when all the drafts that the entry makes are there.
 //! Entries of the first vocabulary wait for none of it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tamsin_protocol::{Claim, Finding, LogIndex, Pseudonym, SiteId, Vocabulary};
 
 use crate::State;
 use crate::across::persons::outlooks::Holds;
 use crate::across::persons::previews::Remainders;
-use crate::erasures::{Hold, Located};
+use crate::erasures::{Hold, Located, Purge};
 
 impl Holds<'_> {
     /// Why `erased` cannot be said to have taken the step that its holders `claim`.
@@ -37,6 +37,36 @@ impl Holds<'_> {
         })?;
         (hold != Hold::UnsureHospital || state.find_outcome(open, remainders) == Finding::NotFound)
             .then_some(hold)
+    }
+
+    /// Dates those of `purges` that have waited by the entry at `log_index`, which takes them. Their own
+    /// holders' date could be from a time when the patient was still on a disk.
+    fn date_by_end_of_wait(&mut self, log_index: LogIndex, purges: &mut [Purge]) {
+        let erasures = &self.state.erasures;
+        // The identifiers of one request take every step together, also one that joined it after the hold.
+        let held = purges
+            .iter()
+            .filter(|it| erasures.at(it.erased).purge_waited);
+        let held = BTreeSet::from_iter(held.filter_map(|it| erasures.person_number(it.erased)));
+        let mut last_purges = BTreeMap::new();
+        for purge in purges.iter_mut().filter(|it| it.dated_by < log_index) {
+            let (erased, person) = (purge.erased, erasures.person_number(purge.erased));
+            // Nothing is held while a roster is unknown, so a linked chart may have gone meanwhile.
+            let mut last_linked = || {
+                let outlook = self.outlook(erased.pseudonym);
+                outlook.map_or(0, |outlook| erasures.last_purge(&outlook.erased))
+            };
+            let last_linked = match person {
+                Some(person) => *last_purges.entry(person).or_insert_with(last_linked),
+                None => last_linked(),
+            };
+            purge.waited = erasures.at(erased).purge_waited
+                || person.is_some_and(|person| held.contains(&person))
+                || last_linked > purge.dated_by && self.state.completed_ms(erased).is_none();
+            if purge.waited {
+                purge.dated_by = log_index;
+            }
+        }
     }
 }
 
@@ -88,10 +118,13 @@ impl State {
         };
         let mut purged = self.erasures.newly_purged(&due);
         let mut complete = self.erasures.newly_done(&due);
-        let judged = purged.iter().map(|(erased, _)| erased).chain(&complete);
+        let judged = purged.iter().map(|purge| &purge.erased).chain(&complete);
         (self.persons.links).read_neighbours_ahead(judged.map(|erased| erased.pseudonym));
-        purged.retain(|&(erased, _)| is_free(erased, Claim::Purged));
+        purged.retain(|purge| is_free(purge.erased, Claim::Purged));
         complete.retain(|&erased| is_free(erased, Claim::Retrained));
+        if self.log.vocabulary() >= Vocabulary::THIRD {
+            holds.date_by_end_of_wait(log_index, &mut purged);
+        }
         self.erasures.mark_purged(purged);
         self.erasures.mark_complete(log_index, complete);
         self.erasures.hold(held);

@@ -118,6 +118,7 @@ impl State {
             |&id: &Pseudonym| erasures.waiting_for(id).chain(erasures.unknown_holders(id));
         Rc::new(Outlook {
             awaited: behind.flat_map(holders).collect(),
+            erased: erased.clone(),
             awaits_draft,
             reached: erased.iter().map(reached).min().flatten(),
         })
