@@ -21,8 +21,26 @@ pub fn time_for_list(orders: usize, short_ms: Millis) -> Millis {
 #[derive(Serialize, Deserialize)]
 enum Run<'a> {
     /// Orders of one requester that rest on no review and approve no draft.
-    Plain(Tag, Vec<Pseudonym>),
+    Plain(Tag, Vec<PlainOrder>),
     Other(Cow<'a, ErasureOrder>),
+}
+
+/// It travels as its pseudonym, and is parsed into a whole order. So the bound on a message's memory
+/// counts what the list will really take.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(from = "Pseudonym", into = "Pseudonym")]
+struct PlainOrder(ErasureOrder);
+
+impl From<Pseudonym> for PlainOrder {
+    fn from(pseudonym: Pseudonym) -> Self {
+        Self(pseudonym.into())
+    }
+}
+
+impl From<PlainOrder> for Pseudonym {
+    fn from(order: PlainOrder) -> Self {
+        order.0.pseudonym
+    }
 }
 
 pub(crate) fn serialize<S: Serializer>(
@@ -35,7 +53,7 @@ pub(crate) fn serialize<S: Serializer>(
     let runs = runs.map(|run| match is_plain(&run[0]) {
         true => Run::Plain(
             run[0].requester,
-            run.iter().map(|it| it.pseudonym).collect(),
+            run.iter().map(|it| it.pseudonym.into()).collect(),
         ),
         false => Run::Other(Cow::Borrowed(&run[0])),
     });
@@ -48,11 +66,12 @@ pub(crate) fn deserialize<'de, D: Deserializer<'de>>(
     let mut orders = Vec::new();
     for run in Vec::<Run>::deserialize(deserializer)? {
         match run {
-            Run::Plain(requester, pseudonyms) => {
-                orders.extend(pseudonyms.into_iter().map(|pseudonym| ErasureOrder {
-                    requester,
-                    ..pseudonym.into()
-                }))
+            Run::Plain(requester, plain) => {
+                orders.extend(
+                    plain
+                        .into_iter()
+                        .map(|it| ErasureOrder { requester, ..it.0 }),
+                );
             }
             Run::Other(order) => orders.push(order.into_owned()),
         }
