@@ -441,3 +441,51 @@ Seed 73201 tried the changed stories on a debug build of d3b98b68, with `--fault
 
 Seed 1, a debug build, 70 s, and only the fault `limit-on-age`, which struck five times. Promise 86 had 8 checks and no violation.
 The run failed all the same: promises 1 and 37 broke over a linked identifier that was not erased, and 45 where `tamsin verify` refused a certificate whose person had an identifier left. None of the first violations that it printed concerned a stay.
+
+## After lists in one call
+
+One run used a debug build of 269d4e12, with 3 hubs and 5 sites on 8 cores. The machine's load was between 32 and 424. **It failed, on promise 53, through a mistake of the judge.** It was not repeated.
+
+    python3 -B scripts/promises/check.py --tamsin TAMSIN --seed 74101 --learner ridge --seconds 574 --faults FAULTS --stories STORIES
+
+`STORIES` were all 26, with `whole_list` named five times and `storm` twice. `FAULTS` were these 23, in this order, and each struck at least once:
+`kill-leader`, `pause-leader`, `lose-ledger`, `restore-ledger`, `leave-site-out`, `empty-site`, `restore-every-node`, `restore-every-disk`, `roll-back-ledger`, `empty-keeper`, `restore-site`, `lose-ledger-and-site`, `kill-everything`,
+`narrow-links`, `lose-ledger-and-keepers`, `cut-leader-from-peers`, `restore-past-request`, `roll-back-past-completion`, `overlap-ledgers`, `no-quorum-of-keepers`, `crash-loop`, `lose-one-of-two-disks`, `no-majority`.
+
+The other kinds, nearly 60, did not run. Among them are single sites that are killed, frozen or cut off, old disks of hubs, full and unreadable disks, joins and removals, reboots with sites down, a whole quorum down,
+lost withdrawals, loads and decisions, a backup that turns up, the faults of stays, and every change of lease, including the default lease. Nor did any other learner, or the whole self-test.
+
+| seconds | faults | requests | erasures | lists | promises kept | broken | without a check |
+|---|---|---|---|---|---|---|---|
+| 680 | 36 | 284,258 | 1,845 | 166 | 61 | 53 (123 times) | 14, 51, 54, 55, 62, 71, 72, 74, 75, 77, 86; 130 does not apply |
+
+No judge found a lost request, link or record, or a wrong answer. The audits and the twin passed. The purge that is dated too early did not show.
+
+- **53 is the judge.** All 123 are 404s for `GET /v1/erasure-lists/{id}` at site-4 and site-5. Each asks for a list from before that site lost its disk together with the ledger, and so its trail.
+  Both trails admit the gap and lack those cases. Promise 227 allows this, and its judge passed them. The erasures themselves were kept (promises 1 and 70). But `documented` was never told that a `list` can get 404.
+  No other read of a list got 404, including two after the loss of a disk alone.
+- **The judge of 20 can crash.** It reads `erasures[0]` of each 202 in its span, and a list's 202 is recorded with none. No list fell into such a span in this run. Putting one there gave an `IndexError`, which would end the verdict.
+
+**The check's lists have at most 15 ids,** so it never fills a receipt of 64 or sends a long call. We tried one of 12,000 ids and one of 200 by hand, once, on 3 sites with a lease of 15 s and no other load.
+All hubs were killed just after the long list's 202. Then the ledger and one holder's disk were lost. After the recovery every site knew all 12,200, and the long list's ids, times and outcomes were unchanged.
+It completed with the right counts, and had the same id when it was sent again. No fault struck in the middle of a long call.
+
+### The second reading
+
+Nothing was built, so the Rust tests and the planted bug were read and not run.
+
+| change | as strict? |
+|---|---|
+| 44310eba, `judge_lists.py` | It is new, and caught its four lies in this record. But it needs the two corrections above. Nothing checks that a page has all its erasures, or their ids, since `zip` stops at the shorter list. All 285 pages here were right. |
+| 44310eba, judge 48 | Yes. It is unchanged for other requests. For a list it looks for the first patient, as it does for them, and promise 65 looks for all. |
+| 0e0944ed, the model test for the two sweep tests | Stricter. It computes the digests by itself after every step, and still demands that rows are freed. The old bound went with the sweep. Like the old tests, it has no stays and no `Purged`. |
+| c1293c00, the simulator's log and `Script::readable` | Yes. Both open a list's receipt into the same single ones, and fail on a bad tag. `readable` finds a stub's call by its tag, so only the tests with a real site would notice a wrong call number. |
+| c1293c00, `removed-site-forges` | Yes, it is the same mutation. No planted bug skips the check in `open_list`, and only `a_stub_takes_no_pseudonym_and_is_good_for_no_other_list` guards that. |
+| a96ba143, the registries test | **Not in one assertion.** The halt and the branch that confirms are stricter. But `trouble is None` became `"registry" not in trouble`, which passes any other trouble, and most others hide a registry's. `trouble` was `None` when we ran it once, so the old assertion should return. |
+| a96ba143, `test_unlogged_changes.py` for the script | Stricter. It keeps the undone merge and the stranger, also demands the halt and the draft, and has four earlier releases. |
+| a96ba143, promises 112 and 226 | Stricter. But 226 does not name the call that was sent twice, which a hub's backup [can still hide](a-trail-without-its-log.md#what-is-left). |
+| ffa30d47, a list's time (its sentence is in 269d4e12) | Yes. Up to 5,000 ids, and whenever a quorum saves nothing for five seconds, the limit is as before, and `long_lists` pins that. The longest list has the 50 s that its ten calls had. |
+| fe3334bc, `threads-required` for chaos | Its limits, seeds, rates and judges are unchanged, but **its conditions are milder**, and were changed after a failure. That is fair to the five runs that gave up without a verdict, whose records we did not see. It does not answer the sixth, and makes starved runs rarer, such as the one that found [the early date](held_purge_is_dated_too_early.md). A later pass does not undo that failure. |
+| 52a88227, `net.settle()` | Yes, the test was wrong. With three keepers a cold start must hear all three, and an unheard one holds everyone. We kept site-3 down through a cold start, and the erasure stayed `fenced` and named it, as documented. The assertions are unchanged. |
+
+Both faults of the judge are mended as described, and the registries test demands again that no trouble is left. The run has not been judged again.

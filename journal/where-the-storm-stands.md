@@ -16,8 +16,9 @@ After [the redesigns](where-the-redesigns-stand.md), five wrong answers were ope
 | A member served past the approved time under a new leader. | Simulator seed 700010966 | [Serving while retraining](serving-while-retraining.md#a-longer-lease-moved-the-limit-under-a-new-leader) |
 | A lookup reported a fence whose time no keeper had. | The work on lists | [A list in one call](a-list-in-one-call.md) |
 | A purge that had waited was dated too early. | A chaos test on a starved machine | [Its own page](held_purge_is_dated_too_early.md) |
+| The new trees gave four times the risk if all stays began alike. | An outside test | [That test](outside-test-of-trees.md) |
 
-The last three came to light after the work on speed had begun. The first prototypes of how bases travel were written before the first six were mended, which our own rule forbids.
+The last four came to light after the work on speed had begun. The first prototypes of how bases travel were written before the first six were mended, which our own rule forbids.
 
 **Every change of a rule deals the simulator's seeds anew.** Seeds 533, 11504 and 700010966 each failed after a change that had nothing to do with the fault that they showed. So the checks' own seeds must run whole after each such change, and new seeds will probably find more.
 
@@ -62,6 +63,14 @@ These three change the rules, and the simulator had not run whole on any of them
 | `test_the_first_calls_for_large_certificates_do_not_kill_the_site` lost a connection. | **Not found.** Its logs were gone, and eight more runs passed. Without its cap of 250 MiB the site takes about 300, so the site may have run out of memory. | Nothing. It is among the known issues. |
 | The script of a repeat's time | The product. | See above. |
 | Seed 700010966 | The product. | See above. |
+
+**They ran again on 269d4e12, with the lists and the trees.** Every chaos test passed. One Rust test failed, and was right: a list's orders were no longer counted at their size in memory. We stopped that run before the simulator and the Python tests had ended, to check the last fixes.
+
+**Two outside tests** had about 20 minutes each on 269d4e12. That of [lists](outside-test-of-the-storms-lists.md) found nothing, and that of [the trees](outside-test-of-trees.md) one wrong answer. The date of a purge that waited, which brought certificate format 6, has had no tester.
+
+**[The promise check](checking-the-promises.md#after-lists-in-one-call)** ran for eleven minutes on that commit, with 23 of about 80 kinds of fault. It found no loss and no wrong answer, and failed through a mistake of its judge. It has not run on the last fixes.
+
+Chaos at full size, new ranges of seeds, most planted bugs and most reproductions of earlier bugs have not run on this code.
 
 ## Leads that nobody has reproduced
 

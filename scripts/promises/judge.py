@@ -517,7 +517,7 @@ def others_go_on(h):
     for e in h.by_op["endured"]:
         span, kind = [(e["late"], e["t1"])], next((f["kind"] for f in h.by_op["fault"] if f["t1"] > e["t1"]), "a fault")
         silent = set(e["spared"]) - {p["site"] for p in h.during("predict", span) if p["status"] == 200}
-        fenced = any(r["status"] == 202 and r["got"]["erasures"][0]["state"] != "accepted" for r in h.during("erase", span))
+        fenced = any(r["status"] == 202 and any(it["state"] != "accepted" for it in r["got"]["erasures"][:1]) for r in h.during("erase", span))
         yield fenced and not silent, e, f"in {e['t1'] - e['t0']:.0f} s of {kind}, a request was fenced: {fenced}; never answered: {sorted(silent)}"
 
 @promise(21)
@@ -691,7 +691,7 @@ def documented(h):
     yield from ((e["exit"] is None, e, f"{e['node']} exited by itself") for e in h.by_op["alive"])
     leaving = {e["leaving"] for e in h.by_op["propose"]}
     also = {"erase": [409], "approve": [403, 404, 409], "cancel": [404, 409], "certificate": [404, 409], "draft": [404], "version": [404], "contribution": [404],
-            "me": [401], "meddle": [403], "mistyped": [422], "batch-draft": [404], "batch-approval": [404, 409]}
+            "me": [401], "meddle": [403], "mistyped": [422], "batch-draft": [404], "batch-approval": [404, 409], "list": [404]}
     for e in h.events:
         if "status" in e:
             forbidden = e["site"] in leaving or (e["op"], e["who"]) == ("erase", "feed")
