@@ -47,16 +47,7 @@ pub async fn predict(
 }
 
 /// `stay` has at least one row.
-/// A prediction that is refused for want of members waits for them, for two seconds at most.
-pub async fn assess(app: App, stay: Vec<Row>, explain: bool) -> Result<Prediction> {
-    let deadline = tokio::time::Instant::now() + std::time::Duration::from_secs(2);
-    while app.site.lacks_needed_members() && tokio::time::Instant::now() < deadline {
-        tokio::time::sleep(std::time::Duration::from_millis(20)).await;
-    }
-    assess_now(app, stay, explain).await
-}
-
-async fn assess_now(app: App, mut stay: Vec<Row>, explain: bool) -> Result<Prediction> {
+pub async fn assess(app: App, mut stay: Vec<Row>, explain: bool) -> Result<Prediction> {
     if stay.len() > STAY_HOURS_MAX {
         return Err(tamsin_records::Error::StayTooLong.into());
     }

@@ -134,12 +134,6 @@ impl Serving {
         })
     }
 
-    pub(crate) fn lacks_needed_members(&self) -> bool {
-        let current = self.current.load();
-        let model = current.as_ref().and_then(|it| it.model.as_ref().ok());
-        model.is_some_and(|(_, extent)| extent.require_members().is_err())
-    }
-
     /// What the members of the newest version are worth, if it has any.
     pub(crate) fn worth(&self) -> Option<Worth> {
         let current = self.current.load_full()?;
