@@ -23,6 +23,8 @@ pub(super) struct SentVersions {
     under_way: VecDeque<(LogIndex, usize)>,
     /// The log index of the last that it has received.
     received: LogIndex,
+    /// When the oldest erasure was written that the next version is clean of, and the last was not.
+    pub(super) oldest_cleared_at: Option<tamsin_protocol::Millis>,
 }
 
 impl SentVersions {

@@ -610,6 +610,16 @@ impl Slots {
         }
     }
 
+    /// When the oldest erasure was written that the newest publication is the first to be clean of.
+    /// Ask before [`Self::published`].
+    pub(super) fn oldest_cleared(&self, state: &State) -> Option<Millis> {
+        let cleared = state.members().filter_map(|(site, member)| {
+            let oldest = self.sites.get(&site)?.pending.front()?;
+            (oldest.log_index <= member.slot.clean_through).then_some(oldest.written_at)
+        });
+        cleared.min()
+    }
+
     /// The publication is in the ledger. Returns how many bytes of it a site lacks that has the last.
     pub(super) fn published(&mut self, state: &State) -> usize {
         for (site, member) in state.members() {

@@ -477,6 +477,9 @@ pub enum ToSite {
     /// In place of a welcome: the ledger is halted, and no member's operator has consented to its
     /// recovery.
     AwaitingConsent,
+    /// The [`Self::Version`] that follows is clean of further erasures. So much is left of the
+    /// [handover](crate::handover) of the oldest.
+    Handover { left_ms: Millis },
 }
 
 impl ToSite {

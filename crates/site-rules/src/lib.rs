@@ -10,6 +10,7 @@ mod core;
 mod exchange;
 mod expected;
 mod expected_roster;
+mod handovers;
 mod holdings;
 mod interface;
 mod leaving;

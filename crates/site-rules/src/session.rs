@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use tamsin_protocol::handover::handover_ms;
 use tamsin_protocol::{
     Attestation, CALL_PATIENTS_MAX, Call, CallId, Claim, Contribution, Digest, LogIndex, Millis,
     Pseudonym, Purge, Receipt, Reply, RosterSignature, Seal, SignedHead, ToHub, ToSite,
@@ -164,7 +165,8 @@ impl Session {
                 return self.history.extend(core, head, &proof);
             }
             ToSite::Grant { .. } | ToSite::Keys(_) | ToSite::Version { .. } if self.removed => {}
-            ToSite::Pieces(_) | ToSite::MemberReports(_) if self.removed => {}
+            ToSite::Pieces(_) | ToSite::MemberReports(_) | ToSite::Handover { .. }
+                if self.removed => {}
             // Only the site knows whether its disk is fit to serve, and it says so by asking.
             ToSite::Grant { asked_at, .. } if Some(asked_at) > self.asked_at => return Err(None),
             ToSite::Grant {
@@ -244,6 +246,7 @@ impl Session {
                 self.follow_versions(core, now)?;
                 core.versions.learn(&core.settings, copies);
             }
+            ToSite::Handover { left_ms } => core.versions.handovers.announce(now, left_ms),
             ToSite::MemberReports(reports) => core.versions.receive_reports(reports),
             ToSite::Version {
                 version,
@@ -310,7 +313,12 @@ impl Session {
         // the records are gone, so they go ahead of the batch.
         core.save_receipts(requests);
         core.save_confirmed(pseudonyms.iter().copied());
-        self.batch(core, log_index, pseudonyms);
+        // Only these erasures are known to be new. Those of a welcome may have had their time.
+        let handover_ms = match self.allows_reprieves() {
+            true => 0,
+            false => handover_ms(core.lease_ms()),
+        };
+        self.batch_with_handover(core, log_index, pseudonyms, handover_ms);
     }
 
     /// Purges whatever the disk has of these erased patients and stays, although no hub has asked for that.
@@ -498,6 +506,16 @@ impl Session {
     }
 
     fn batch(&mut self, core: &mut Core, last_erasure: LogIndex, pseudonyms: Vec<Pseudonym>) {
+        self.batch_with_handover(core, last_erasure, pseudonyms, 0);
+    }
+
+    fn batch_with_handover(
+        &mut self,
+        core: &mut Core,
+        last_erasure: LogIndex,
+        pseudonyms: Vec<Pseudonym>,
+        handover_ms: Millis,
+    ) {
         if !self.allows_reprieves() || core.is_removed() {
             self.reprieves.end_through(LogIndex::MAX);
         }
@@ -508,6 +526,7 @@ impl Session {
         core.outputs.push(Output::Erase {
             batch: core.last_batch,
             pseudonyms,
+            handover_ms,
         });
     }
 

@@ -389,7 +389,17 @@ impl Driver {
                     self.plans = Some(plans);
                     self.follow();
                 }
-                Output::Erase { batch, pseudonyms } => self.disk.engine.erase(batch, pseudonyms),
+                Output::Erase {
+                    batch,
+                    pseudonyms,
+                    handover_ms,
+                } => {
+                    let handover = match self.serving.needs_members() {
+                        true => Duration::from_millis(handover_ms),
+                        false => Duration::ZERO,
+                    };
+                    (self.disk.engine).erase_with_handover(batch, pseudonyms, handover);
+                }
                 Output::Compare(patients) => drop(self.compare(patients)),
                 Output::SetAside(changes) => self.disk.engine.set_aside(changes),
                 Output::Reprieve(patients) => self.disk.engine.reprieve(patients),
@@ -400,11 +410,18 @@ impl Driver {
                     members,
                     watermark,
                     until,
+                    handover_until,
                 } => {
                     _ = (self.served_log).try_send(Lineage::of(version.name, &members));
                     let plan = self.begin_serving(version.spec);
-                    self.installer
-                        .install(version, members, plan, watermark, until);
+                    self.installer.install(
+                        version,
+                        members,
+                        plan,
+                        watermark,
+                        until,
+                        handover_until,
+                    );
                 }
                 Output::Extend { watermark, until } => self.installer.extend(watermark, until),
                 Output::Withdraw => self.installer.withdraw(),

@@ -495,7 +495,11 @@ impl SiteProcess {
                 self.soon(env, brief_work_ms, Input::Saved);
             }
             Output::Follow(plans) => self.engine.follow(env, disk, Some(plans)),
-            Output::Erase { batch, pseudonyms } => self.engine.erase(disk, batch, pseudonyms),
+            Output::Erase {
+                batch,
+                pseudonyms,
+                handover_ms,
+            } => self.engine.erase(disk, batch, pseudonyms, handover_ms),
             Output::Compare(patients) => {
                 self.soon(env, env.scenario.brief_work_ms, Input::Compare(patients))
             }

@@ -134,6 +134,12 @@ fn clean_stops_and_changes_of_the_lease_keep_every_promise() {
 }
 
 #[test]
+fn members_are_handed_over_and_never_for_too_long() {
+    let counts = run_all(20_000..20_300);
+    assert!(counts.handovers > 50, "{counts:?}");
+}
+
+#[test]
 fn members_that_serve_while_retraining_keep_every_promise() {
     let counts = run_all(FIRST_REPRIEVES_SEED + 9_000..FIRST_REPRIEVES_SEED + 11_000);
     assert!(
