@@ -121,7 +121,7 @@ impl ScenarioRun<'_> {
         sleep_until((ended + MARGIN).into()).await;
         let samples = traffic.stop().await?;
         let after = bench.settle().await?;
-        let network = NetworkUse::of(&meters_before, &meters_ended, &Meters::read(bench.cluster));
+        let network = NetworkUse::measure(bench.cluster, &meters_before, &meters_ended).await?;
 
         let timelines = self.erasures.timelines();
         let versions = self.check(&timelines, &samples).await?;
