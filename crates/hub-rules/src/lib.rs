@@ -24,6 +24,7 @@ mod leader;
 mod leases;
 mod limited_linking;
 mod linking;
+mod listing;
 mod long_linking;
 mod output;
 mod overlap;
@@ -44,6 +45,7 @@ mod roster_transfer;
 mod sent_versions;
 mod session;
 mod settings;
+mod shelf;
 mod slots;
 mod stay_transfer;
 mod trail_checking;
@@ -55,6 +57,7 @@ use std::sync::Arc;
 use ed25519_dalek::VerifyingKey;
 use election::Election;
 use leader::LeaderState;
+use listing::Listing;
 pub use output::{Dispatch, LinkId, Output, Write};
 pub use overview::{Counts, Overview};
 use reach::Reach;
@@ -62,6 +65,7 @@ pub use reconfiguring::PROPOSALS_A_SITE_MAX;
 use reprieves::Sightings;
 use settings::GRACE_MS;
 pub use settings::Settings;
+pub use shelf::Shelf;
 use tamsin_protocol::overview::Keepers;
 use tamsin_protocol::{
     CallId, Entry, Event, LogIndex, Millis, Precautions, Reply, RosterSnapshot, SiteId, ToHub,
@@ -104,6 +108,7 @@ pub struct Hub {
     /// See [`Hub::note_pause`].
     woke_at: Option<Millis>,
     precautions: Precautions,
+    listing: Listing,
     /// See [`Hub::vouch`].
     vouched_to: LogIndex,
     /// Changes of heartbeat seen since the last [`Event::Lead`].
@@ -128,6 +133,10 @@ impl Hub {
     /// A follower that has read the ledger as far as `state`.
     pub fn new(settings: Settings, state: State, now: Millis) -> Self {
         Self {
+            listing: Listing {
+                other_hubs: usize::from(settings.hubs).saturating_sub(1),
+                chosen_bytes: None,
+            },
             settings,
             state,
             role: Role::Following {
@@ -188,6 +197,12 @@ impl Hub {
     /// Takes the operators' choices. Call it before the first [`Hub::next_write`].
     pub fn take_precautions(&mut self, precautions: Precautions) {
         self.precautions = precautions;
+    }
+
+    /// Has a version list its covers once they have over so many bytes, to all sites together. Otherwise
+    /// the leader goes by the speed of its line. Call it before the first [`Hub::next_write`].
+    pub fn list_covers_from(&mut self, bytes: Option<usize>) {
+        self.listing.chosen_bytes = bytes;
     }
 
     /// The hubs have proved that the ledger lost nothing before `log_index`, which
@@ -548,6 +563,7 @@ impl Hub {
             let greet = |&link| Output::Send(link, ToSite::Greeting);
             self.outputs.extend(self.links.keys().map(greet));
             let mut leader = LeaderState::new(&self.state, now, &self.settings, &self.precautions);
+            leader.listing = self.listing;
             let quiet_ms = self.witnessed.then_some(quiet_ms);
             leader.slots.inherit(&self.state, now, quiet_ms);
             let (timers, sightings) = (&mut leader.slots.reprieves, self.sightings.clone());

@@ -245,6 +245,11 @@ impl Slots {
         self.current.as_mut()
     }
 
+    /// How many hospitals a version goes to.
+    pub(super) fn reader_count(&self) -> usize {
+        self.readers.count()
+    }
+
     pub(super) fn hear(&mut self, now: Millis, site: SiteId) {
         self.progress(site).heard_at = now;
     }

@@ -309,6 +309,9 @@ pub struct HubConfig {
     pub allowance: tamsin_protocol::Allowance,
     /// What the operator has chosen about losses of the ledger.
     pub precautions: tamsin_protocol::Precautions,
+    /// From how many bytes, to all sites together, the other hubs carry a version's covers, if the
+    /// operator has chosen that.
+    pub list_covers_from_bytes: Option<usize>,
     /// What the federation learns until the ledger says otherwise.
     pub plan: TrainingPlan,
     /// Where it keeps the ledger.
@@ -405,6 +408,7 @@ impl HubConfig {
                 fail_together: settings.fail_together,
                 may_have_run_before: true,
             },
+            list_covers_from_bytes: (settings.list_covers_from_kib).map(|kib| (kib as usize) << 10),
             plan,
             https_listen: settings.https.listen,
             tls: tls::server_config(&folder, &name, &settings.https)?,

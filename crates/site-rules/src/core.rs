@@ -11,6 +11,7 @@ use tamsin_protocol::{
 };
 use tamsin_transparency::Hash;
 
+use super::collecting::Shelves;
 use super::exchange::Exchange;
 use super::holdings::Holdings;
 use super::interface::{ClientRequest, Disk, Outcome, Output, Settings, Trouble, Verdict};
@@ -50,6 +51,7 @@ pub(super) struct Core {
     pub(super) serving: Serving,
     pub(super) exchange: Exchange,
     pub(super) versions: Versions,
+    pub(super) shelves: Shelves,
     pub(super) reprieves_heard: super::reprieves::FirstHeard,
     pub(super) requests: BTreeMap<CallId, Pending>,
     pub(super) last_call: CallId,

@@ -131,6 +131,8 @@ pub enum Output {
     Send(ToHub),
     /// Closes that link.
     Hangup,
+    /// Sends a message to the hub of this number, which does not lead.
+    SendTo(u8, ToHub),
     /// Ends a client request.
     Finish(CallId, Outcome),
     /// Saves the head and adds to the saved notes. Once that is durable, ends the client request,

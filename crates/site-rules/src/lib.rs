@@ -6,6 +6,7 @@
 //! backup are therefore one and the same case.
 
 mod checking;
+mod collecting;
 mod core;
 mod exchange;
 mod expected;
@@ -33,7 +34,8 @@ use tamsin_protocol::systems::Declarations;
 use tamsin_protocol::trail_check::TrailStanding;
 use tamsin_protocol::{
     Bookmark, CallId, Contribution, Digest, Hello, Holding, LogIndex, Millis, Pseudonym, Purge,
-    Quota, RosterStatus, SignedHead, SiteId, ToHub, ToSite, TrainingPlans, Unexplained, Welcome,
+    Quota, RosterStatus, ShelvedCover, SignedHead, SiteId, ToHub, ToSite, TrainingPlans,
+    Unexplained, Welcome,
 };
 
 use self::core::Core;
@@ -105,6 +107,7 @@ impl Site {
             serving: Serving::default(),
             exchange: Exchange::default(),
             versions: Versions::default(),
+            shelves: Default::default(),
             reprieves_heard: Default::default(),
             requests: BTreeMap::new(),
             last_call: 0,
@@ -203,6 +206,29 @@ impl Site {
     /// next session.
     pub fn disconnected(&mut self) {
         self.link = Link::Down;
+    }
+
+    /// The site has a new link to this hub, which has not said that it leads.
+    pub fn linked(&mut self, hub: u8) {
+        self.core.shelves.link(hub);
+    }
+
+    /// That link has broken, or the hub has greeted on it.
+    pub fn unlinked(&mut self, hub: u8) {
+        self.core.shelves.unlink(hub);
+    }
+
+    /// More of a long message has arrived on that link.
+    pub fn covers_arriving(&mut self, now: Millis, hub: u8) {
+        self.core.shelves.hear(now, hub);
+    }
+
+    /// This hub has sent [`ToSite::Covers`], whether or not it leads by now.
+    pub fn receive_covers(&mut self, hub: u8, covers: Vec<ShelvedCover>) {
+        self.core.shelves.note_answer(hub);
+        if let Link::Open(session) = &mut self.link {
+            session.collecting.receive(covers);
+        }
     }
 
     /// A message has arrived from the hub that last greeted, and any head in it is signed by a hub.

@@ -10,6 +10,7 @@ use tamsin_protocol::{
 };
 use tamsin_transparency::{Hash, Head};
 
+use super::collecting::{Collected, Collecting};
 use super::core::Core;
 use super::holdings::CatchUp;
 use super::interface::{Disk, Output, Recalled, Trouble, Verdict};
@@ -59,6 +60,9 @@ pub(super) struct Session {
     /// covers. Nothing from an older batch can be offered.
     batches: VecDeque<(u64, LogIndex)>,
     reprieves: Reprieves,
+    /// Whether the leader has asked it to leave its covers with the other hubs.
+    is_shelving: bool,
+    pub(super) collecting: Collecting,
     unsent_offer: Option<(u64, Arc<Contribution>)>,
     /// Purges whose retraining may yet overtake them, oldest first, and when each is due.
     unsent_purges: VecDeque<(Millis, Vec<Purge>)>,
@@ -107,6 +111,8 @@ impl Session {
             consented_after: None,
             batches: VecDeque::new(),
             reprieves: Reprieves::default(),
+            is_shelving: false,
+            collecting: Collecting::default(),
             unsent_offer: None,
             unsent_purges: VecDeque::new(),
             unsent_retrained: Vec::new(),
@@ -252,9 +258,14 @@ impl Session {
                 if !provenance.shows(&version, self.head()) {
                     return Err(Some(Trouble::Forged("the ledger does not have it")));
                 }
-                core.send(ToHub::Received(version.log_index));
-                return core.versions.receive(&version);
+                if self.collecting.is_waiting() {
+                    return Err(None);
+                }
+                let (own, shelves) = (core.settings.incarnation.site, &mut core.shelves);
+                (self.collecting).begin(now, own, version, shelves, &mut core.outputs);
+                return self.take_collected(core, now);
             }
+            ToSite::UseShelves => self.is_shelving = true,
             ToSite::Fetch(fetch) => core.send(ToHub::Pieces(core.exchange.answer(&fetch))),
             ToSite::Pieces(pieces) => return core.versions.receive_pieces(now, &pieces),
             ToSite::SignRoster => self.roster_snapshot = Some((self.head(), core.holdings.root())),
@@ -282,6 +293,7 @@ impl Session {
             }
             ToSite::Reply(id, reply) => self.replied(core, now, id, reply),
             ToSite::Greeting
+            | ToSite::Covers(_)
             | ToSite::Renewal { .. }
             | ToSite::Welcome(_)
             | ToSite::RosterPart(_)
@@ -360,12 +372,32 @@ impl Session {
         Ok(core.caught_up)
     }
 
+    /// Takes the last version once it has all its covers, or gives it up.
+    fn take_collected(&mut self, core: &mut Core, now: Millis) -> Verdict {
+        match (self.collecting).conclude(now, &core.shelves, core.lease_ms()) {
+            None => {}
+            Some(Collected::Whole(version)) => {
+                core.send(ToHub::Received(version.log_index));
+                core.versions.receive(&version)?;
+            }
+            Some(Collected::Missed(log_index, collected)) => {
+                core.versions.receive_reports(Default::default());
+                core.send(ToHub::Missed {
+                    log_index,
+                    collected,
+                });
+            }
+        }
+        Ok(())
+    }
+
     /// Opens only the newest of the versions that came together, installs what is due, and asks for
     /// missing members.
-    fn follow_versions(&self, core: &mut Core, now: Millis) -> Verdict {
+    fn follow_versions(&mut self, core: &mut Core, now: Millis) -> Verdict {
         if self.removed {
             return Ok(());
         }
+        self.take_collected(core, now)?;
         // Around a change of model, a version of the old one may still be on its way.
         let is_wanted = |spec| spec == self.plans.serving.spec.name();
         if core.versions.unopened_spec().is_some_and(is_wanted) {
@@ -449,7 +481,7 @@ impl Session {
 
     fn leave(&mut self, core: &mut Core) {
         core.withdraw();
-        self.removed = true;
+        (self.removed, self.collecting) = (true, Collecting::default());
         core.trouble = Some(match self.history.is_consistent() {
             true => Trouble::Removed,
             false => Trouble::RemovedAndDiverged,
@@ -556,7 +588,12 @@ impl Session {
             let exchange = &mut core.exchange;
             let messages =
                 exchange.offer(&core.settings, others, (applied, taken_in), contribution);
-            messages.for_each(|message| core.send(message));
+            for message in messages {
+                if self.is_shelving {
+                    core.shelves.shelve(&message, &mut core.outputs);
+                }
+                core.send(message);
+            }
         }
     }
 

@@ -96,7 +96,7 @@ impl Versions {
         self.session.reports.changes = changes;
     }
 
-    /// Takes a version that is known to be in the ledger.
+    /// Takes a version that is known to be in the ledger, and that encloses its covers.
     pub(super) fn receive(&mut self, update: &VersionUpdate) -> Verdict {
         let all = &mut self.session.presence;
         for slot in update.slots.iter() {
@@ -112,6 +112,9 @@ impl Versions {
                 SlotUpdate::Kept(presence) if self.covers.contains_key(&presence.site) => presence,
                 // The site has let go of its covers since it named them. The next session names none.
                 SlotUpdate::Kept(_) => return Err(None),
+                SlotUpdate::Listed(..) => {
+                    unreachable!("a version waits until its covers are collected")
+                }
                 SlotUpdate::Changed(presence, change) => {
                     let last = self.covers.get(&presence.site).map(Arc::as_ref);
                     let cover = change.apply(presence.site, last);

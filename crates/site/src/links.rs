@@ -1,5 +1,5 @@
 //! One task for each hub. All stay connected, and whichever hub last said that it leads is listened
-//! to.
+//! to. The others only hand out covers.
 
 use std::io;
 use std::sync::Arc;
@@ -20,6 +20,8 @@ const BACKOFF_MIN: Duration = Duration::from_millis(20);
 const BACKOFF_MAX: Duration = Duration::from_millis(500);
 /// A hub's messages beyond this many wait on the link until the driver has caught up.
 const MESSAGES_MAX: usize = 256;
+/// While covers are arriving from a hub that does not lead, the driver is told so this often.
+const PROGRESS_EVERY: Duration = Duration::from_millis(100);
 
 pub(crate) fn start(config: &Arc<SiteConfig>, inputs: &mpsc::UnboundedSender<Input>) {
     for hub in 1..=config.hubs.len() as u8 {
@@ -73,13 +75,17 @@ async fn receive_all(
     inputs: &mpsc::UnboundedSender<Input>,
 ) -> io::Result<()> {
     let invalid = |problem| io::Error::new(io::ErrorKind::InvalidData, problem);
-    let ToSite::Greeting = inbox.receive().await? else {
-        return Err(invalid("the hub spoke before it greeted"));
-    };
-    _ = inputs.send(Input::Greeted(link, hub, outbox));
-    let room = Arc::new(Semaphore::new(MESSAGES_MAX));
+    _ = inputs.send(Input::Connected(link, hub, outbox));
+    let (room, mut has_greeted) = (Arc::new(Semaphore::new(MESSAGES_MAX)), false);
+    let mut told_at = Instant::now();
     loop {
-        let message: ToSite = inbox.receive().await?;
+        let progress = || {
+            if !has_greeted && told_at.elapsed() >= PROGRESS_EVERY {
+                told_at = Instant::now();
+                _ = inputs.send(Input::Arriving(hub));
+            }
+        };
+        let message: ToSite = inbox.receive_noting(progress).await?;
         if !message.is_authentic(&trust.hubs[usize::from(hub) - 1], &trust.origin) {
             return Err(invalid("a head is not signed by the hub"));
         }
@@ -87,6 +93,14 @@ async fn receive_all(
             .acquire_owned()
             .await
             .map_err(io::Error::other)?;
-        _ = inputs.send(Input::Message(link, Box::new(message), place));
+        _ = inputs.send(match message {
+            ToSite::Covers(covers) => Input::Covers(hub, covers, place),
+            message if has_greeted => Input::Message(link, Box::new(message), place),
+            ToSite::Greeting => {
+                has_greeted = true;
+                Input::Greeted(link)
+            }
+            _ => return Err(invalid("the hub spoke before it greeted")),
+        });
     }
 }

@@ -1,6 +1,6 @@
 //! Drives a production [`Hub`] as its daemon does.
 
-use tamsin_hub_rules::{Hub, LinkId, Output, Settings, Write};
+use tamsin_hub_rules::{Hub, LinkId, Output, Settings, Shelf, Write};
 use tamsin_protocol::{
     Allowance, Answer, Entry, LogIndex, Millis, Precautions, Query, Reply, ToHub, ToSite,
 };
@@ -41,6 +41,7 @@ pub(crate) enum Input {
 pub(crate) struct HubProcess {
     process: Process,
     hub: Hub,
+    shelf: Shelf,
     database: Option<Database>,
     /// The log index that the read in flight starts after.
     reading: Option<LogIndex>,
@@ -79,12 +80,14 @@ impl HubProcess {
             may_have_run_before: env.oracle.rolled_back,
             ..Precautions::default()
         });
+        hub.list_covers_from(env.scenario.lists_covers.then_some(0));
         if std::mem::take(&mut env.is_resumed[usize::from(index) - 1]) {
             (0..16).for_each(|heartbeat| hub.observe(env.clock(process.node), &[], heartbeat));
         }
         Self {
             process,
             hub,
+            shelf: Shelf::default(),
             database: Database::for_seed(env.scenario.seed),
             reading: None,
             writing: None,
@@ -108,6 +111,16 @@ impl HubProcess {
             Input::Wake => {}
             Input::Stop(successor) => self.hub.resign(successor),
             Input::Connect(link, site) => self.hub.connect(link, site_key(site)),
+            Input::Message(link, message)
+                if env.network.carries(link) && Shelf::takes(&message) =>
+            {
+                env.note(format_args!("{node:?} gets on {link}: {message:?}"));
+                let site = env.network.site_at(link).expect("a link has a site");
+                let answer = self
+                    .shelf
+                    .receive(now, crate::oracle::site_id(site), message);
+                answer.into_iter().for_each(|it| env.send_to_site(link, it));
+            }
             Input::Message(link, message) if env.network.carries(link) => {
                 env.note(format_args!("{node:?} gets on {link}: {message:?}"));
                 self.has_met_witness |= matches!(message, ToHub::Hello(_))
@@ -205,6 +218,7 @@ impl HubProcess {
 
     fn tick(&mut self, env: &mut Env, now: Millis) {
         env.at(env.now + TICK_MS, Event::Hub(self.process, Input::Tick));
+        self.shelf.tidy(now, self.hub.state());
         if self
             .writing
             .take_if(|(_, since)| now >= *since + GIVE_UP_MS)

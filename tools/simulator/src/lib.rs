@@ -53,7 +53,7 @@ pub use oracle::Violation;
 pub use patients::Patients;
 pub use persons::LinkViolation;
 pub use reprieves::FIRST_REPRIEVES_SEED;
-pub use scenario::{FIRST_CHARTS_SEED, FIRST_KEEPERS_SEED, Scenario};
+pub use scenario::{FIRST_CHARTS_SEED, FIRST_KEEPERS_SEED, FIRST_SHELVES_SEED, Scenario};
 pub use stays::{FIRST_STAYS_SEED, REPRIEVES_AND_STAYS_SEEDS};
 use world::World;
 
@@ -78,6 +78,10 @@ pub struct Counts {
     pub starts_by_keepers: u64,
     /// Times that a site served a version before all its members had arrived.
     pub partial_versions: u64,
+    /// Covers that sites collected from hubs that did not lead.
+    pub collected_covers: u64,
+    /// Versions that a site gave up, because some of their covers did not come.
+    pub missed_versions: u64,
     /// Hospitals that joined.
     pub admissions: u64,
     /// Changes that took the approval of several hospitals.
@@ -149,6 +153,8 @@ impl std::ops::AddAssign for Counts {
         self.replaced_keepers += other.replaced_keepers;
         self.starts_by_keepers += other.starts_by_keepers;
         self.partial_versions += other.partial_versions;
+        self.collected_covers += other.collected_covers;
+        self.missed_versions += other.missed_versions;
         self.admissions += other.admissions;
         self.joint_decisions += other.joint_decisions;
         self.contests += other.contests;
@@ -194,7 +200,7 @@ pub struct Failure {
 
 /// Runs one scenario, and hands `trace` a line for each thing that happens.
 pub fn run(scenario: Scenario, trace: Option<&mut dyn FnMut(String)>) -> Result<Counts, Failure> {
-    let seed = scenario.seed;
+    let seed = scenario.seed + u64::from(scenario.lists_covers) * FIRST_SHELVES_SEED;
     let mut world = World::new(scenario, trace.map(|trace| trace as _));
     let ending = catch_unwind(AssertUnwindSafe(|| world.run())).unwrap_or(Err(Violation::Panic));
     ending.map_err(|violation| Failure {

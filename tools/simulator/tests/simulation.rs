@@ -6,7 +6,8 @@ use std::ops::Range;
 
 use tamsin_simulator::{
     Counts, FIRST_CHARTS_SEED, FIRST_KEEPERS_SEED, FIRST_LEASES_SEED, FIRST_REPRIEVES_SEED,
-    FIRST_STAYS_SEED, Fault, REPRIEVES_AND_STAYS_SEEDS, Scenario, Violation, run, run_seeds,
+    FIRST_SHELVES_SEED, FIRST_STAYS_SEED, Fault, REPRIEVES_AND_STAYS_SEEDS, Scenario, Violation,
+    run, run_seeds,
 };
 
 fn run_all(seeds: Range<u64>) -> Counts {
@@ -205,6 +206,26 @@ fn versions_that_serve_before_their_members_have_arrived_keep_every_promise() {
         counts += run(scenario, None).unwrap_or_else(|failure| panic!("{failure}"));
     }
     assert!(counts.partial_versions > 200, "{counts:?}");
+}
+
+#[test]
+fn covers_that_are_collected_from_the_other_hubs_keep_every_promise() {
+    let mut counts = run_all(FIRST_SHELVES_SEED..FIRST_SHELVES_SEED + 2_000);
+    for first in [FIRST_KEEPERS_SEED, FIRST_LEASES_SEED, FIRST_REPRIEVES_SEED] {
+        counts += run_all(FIRST_SHELVES_SEED + first..FIRST_SHELVES_SEED + first + 300);
+    }
+    for seed in FIRST_SHELVES_SEED..FIRST_SHELVES_SEED + 200 {
+        let scenario = Scenario {
+            narrow: true,
+            always_serving: false,
+            ..Scenario::of(seed)
+        };
+        counts += run(scenario, None).unwrap_or_else(|failure| panic!("{failure}"));
+    }
+    assert!(
+        counts.collected_covers > 20_000 && counts.missed_versions > 2_000,
+        "{counts:?}"
+    );
 }
 
 #[test]

@@ -30,6 +30,7 @@ use super::fan_out::FanOut;
 use super::gathering::Gathering;
 use super::head_proofs::HeadProofs;
 use super::leases::Leases;
+use super::listing::Listing;
 use super::output::{LinkId, Output};
 use super::quota::{Quotas, Welcomes};
 use super::recovery::{
@@ -75,6 +76,7 @@ pub(super) struct LeaderState {
     leases: Leases,
     pub(super) slots: Slots,
     fan_out: FanOut,
+    pub(super) listing: Listing,
     roster_snapshots: RosterSnapshots,
     /// What to say once the write in flight succeeds.
     deferred: Vec<(LinkId, DeferredReply)>,
@@ -135,6 +137,7 @@ impl LeaderState {
             leases: Leases::inherit(state, now),
             slots: Slots::new(state, now),
             fan_out: FanOut::default(),
+            listing: Listing::default(),
             roster_snapshots: RosterSnapshots::default(),
             deferred: Vec::new(),
             meanwhile: None,

@@ -158,12 +158,24 @@ impl LeaderState {
             }
             ToHub::Keys(_) | ToHub::Offer { .. } | ToHub::Fetch(_) if !state.belongs(site) => true,
             ToHub::Received(log_index) => {
-                let versions = session.versions.note_received(log_index);
+                let versions = session.versions.note_received(log_index, state.watermark());
                 self.slots.pace.received(now, versions);
                 self.fan_out.note_received(site, log_index);
                 self.tell_version(state, outputs, site);
                 true
             }
+            ToHub::Missed {
+                log_index,
+                mut collected,
+            } => {
+                collected.truncate(state.members().count());
+                let possible = session.versions.note_missed(log_index, collected);
+                self.fan_out.note_received(site, log_index);
+                self.tell_version(state, outputs, site);
+                possible
+            }
+            // These are for the shelf, which takes them before they get here.
+            ToHub::Shelve { .. } | ToHub::Collect(_) => false,
             // This needs no write: a member is named by its bytes, and only a version puts it to use.
             ToHub::Fetch(fetch) => {
                 let pieces = ToSite::Pieces(self.slots.depot.answer(&fetch));

@@ -60,6 +60,7 @@ mod rounds;
 mod saved_before;
 mod script;
 mod set_aside;
+mod shelves;
 mod stopping;
 mod storms;
 mod strangers;

@@ -48,6 +48,7 @@ mod sealing;
 mod secrecy;
 mod set_aside;
 mod sharing;
+mod shelves;
 mod slow_clients;
 mod standby;
 mod succession;
