@@ -136,7 +136,6 @@ impl Hub {
             listing: Listing {
                 other_hubs: usize::from(settings.hubs).saturating_sub(1),
                 chosen_bytes: None,
-                quarters: None,
             },
             settings,
             state,
@@ -204,11 +203,6 @@ impl Hub {
     /// the leader goes by the speed of its line. Call it before the first [`Hub::next_write`].
     pub fn list_covers_from(&mut self, bytes: Option<usize>) {
         self.listing.chosen_bytes = bytes;
-    }
-
-    /// For timing only: sites sign with so many quarters of a large version's bases, and get the rest later.
-    pub fn send_quarters_first(&mut self, quarters: Option<u16>) {
-        self.listing.quarters = quarters;
     }
 
     /// The hubs have proved that the ledger lost nothing before `log_index`, which

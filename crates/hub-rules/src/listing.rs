@@ -17,8 +17,6 @@ pub(super) struct Listing {
     pub(super) other_hubs: usize,
     /// See [`Hub::list_covers_from`](crate::Hub::list_covers_from).
     pub(super) chosen_bytes: Option<usize>,
-    /// For timing only: how many quarters of the bases go ahead of the fence, in place of any listing.
-    pub(super) quarters: Option<u16>,
 }
 
 impl Listing {

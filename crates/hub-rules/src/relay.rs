@@ -193,7 +193,6 @@ pub(super) struct Relay {
     updates: BTreeMap<LogIndex, Arc<Update>>,
     /// The same, with the covers listed.
     listings: BTreeMap<LogIndex, Arc<Update>>,
-    subsets: BTreeMap<(LogIndex, u16), (Arc<Update>, Arc<Outline>)>,
 }
 
 impl Relay {
@@ -227,7 +226,6 @@ impl Relay {
                 .collect(),
             updates: BTreeMap::new(),
             listings: BTreeMap::new(),
-            subsets: BTreeMap::new(),
         }
     }
 
@@ -274,54 +272,6 @@ impl Relay {
         }
         self.listings.insert(before.log_index, Arc::clone(&listing));
         listing
-    }
-
-    /// The same, but with the covers of only so many quarters of the hospitals, and of `reader`. Also
-    /// returns what the site then has.
-    pub(super) fn subset_since(
-        &mut self,
-        before: &Outline,
-        reader: SiteId,
-        quarters: u16,
-    ) -> (Arc<Update>, Arc<Outline>) {
-        let update = self.update_since(before);
-        let group = reader.0 % 4;
-        let make = || {
-            let mut outline = Outline {
-                log_index: self.outline.log_index | (4 + u64::from(group)) << 60,
-                slots: self.outline.slots.clone(),
-                reports: self.outline.reports.clone(),
-            };
-            let slots = update.version.slots.iter().map(|slot| match slot {
-                SlotUpdate::Changed(presence, _)
-                    if (presence.site.0 + 4 - group) % 4 >= quarters =>
-                {
-                    let sealed = &self.contributions[&presence.site];
-                    let lacking = CoverOutline {
-                        fingerprint: Digest::default(),
-                        keyring: sealed.outline.keyring,
-                        parts: Vec::new(),
-                    };
-                    (outline.slots).insert(presence.site, (*presence, Some(Arc::new(lacking))));
-                    SlotUpdate::Withheld(*presence, sealed.cover.name(presence.site, self.spec))
-                }
-                other => other.clone(),
-            });
-            let version = VersionUpdate {
-                slots: slots.collect(),
-                ..update.version
-            };
-            let subset = Update {
-                bytes: encoded_bytes(&version) + PROOF_BYTES,
-                listed_bytes: 0,
-                version,
-                keyrings: update.keyrings.clone(),
-                reports: Arc::clone(&update.reports),
-            };
-            (Arc::new(subset), Arc::new(outline))
-        };
-        let subsets = self.subsets.entry((before.log_index, group));
-        subsets.or_insert_with(make).clone()
     }
 
     /// The same, but it lists just the covers that the site has `collected` already.

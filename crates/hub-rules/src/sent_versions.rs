@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use tamsin_protocol::{Digest, LogIndex, SiteId};
+use tamsin_protocol::{Digest, LogIndex};
 
 use super::relay::{Outline, Relay, Update};
 
@@ -33,8 +33,6 @@ pub(super) struct SentVersions {
     /// If it has given such a version up, the digests of the covers that it did collect.
     collected: Option<BTreeSet<Digest>>,
     overtaken: usize,
-    /// The last version of which it was sent only some bases.
-    subset_of: Option<Arc<Outline>>,
 }
 
 impl SentVersions {
@@ -77,24 +75,7 @@ impl SentVersions {
         &mut self,
         relay: &mut Relay,
         is_worth_listing: impl Fn(usize) -> bool,
-        subset: Option<(SiteId, u16)>,
     ) -> Option<Arc<Update>> {
-        if let (Some((reader, quarters)), Some(last)) = (subset, self.last.clone()) {
-            let is_sent = self
-                .subset_of
-                .as_ref()
-                .is_some_and(|it| Arc::ptr_eq(it, &relay.outline));
-            if is_sent || Arc::ptr_eq(&last, &relay.outline) || !self.has_room() {
-                return None;
-            }
-            if is_worth_listing(relay.update_since(&last).bytes) {
-                let (update, outline) = relay.subset_since(&last, reader, quarters);
-                (self.last, self.subset_of) = (Some(outline), Some(Arc::clone(&relay.outline)));
-                self.under_way
-                    .push_back((update.version.log_index, update.bytes));
-                return Some(update);
-            }
-        }
         let update = match &self.last {
             Some(last) if Arc::ptr_eq(last, &relay.outline) || !self.has_room() => return None,
             Some(last) if let Some(collected) = self.collected.take() => {

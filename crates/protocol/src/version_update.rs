@@ -36,8 +36,6 @@ pub enum SlotUpdate {
     Changed(Presence, CoverChange),
     /// The contribution has the [shelved cover](crate::ShelvedCover) with this digest.
     Listed(Presence, Digest),
-    /// The contribution has this name. Its cover follows after the fence, and the site serves without it.
-    Withheld(Presence, Digest),
 }
 
 impl Provenance {

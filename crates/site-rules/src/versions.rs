@@ -100,21 +100,7 @@ impl Versions {
     pub(super) fn receive(&mut self, update: &VersionUpdate) -> Verdict {
         let all = &mut self.session.presence;
         for slot in update.slots.iter() {
-            if let SlotUpdate::Withheld(presence, name) = *slot {
-                self.covers.remove(&presence.site);
-                self.opener.withheld.insert(presence.site, name);
-                let share_serving = presence.share_serving.and(Some(0.0));
-                all.insert(
-                    presence.site,
-                    Presence {
-                        share_serving,
-                        ..presence
-                    },
-                );
-                continue;
-            }
             let presence = match slot {
-                SlotUpdate::Withheld(..) => continue,
                 SlotUpdate::Gone(site) => {
                     all.remove(site);
                     continue;
@@ -137,7 +123,6 @@ impl Versions {
                     presence
                 }
             };
-            self.opener.withheld.remove(&presence.site);
             all.insert(presence.site, *presence);
         }
         self.covers.retain(|site, _| all.contains_key(site));
@@ -254,9 +239,7 @@ impl Versions {
 
     /// Whether the newest version that the site could open is installed, with all its members.
     pub(super) fn is_whole(&self) -> bool {
-        self.session.waiting_since.is_none()
-            && self.opener.missing().next().is_none()
-            && !self.opener.lacks_bases()
+        self.session.waiting_since.is_none() && self.opener.missing().next().is_none()
     }
 
     /// How long `members` may wait for the rest, if no erasure needs their version.

@@ -76,8 +76,6 @@ pub(super) struct LeaderState {
     leases: Leases,
     pub(super) slots: Slots,
     fan_out: FanOut,
-    /// When the sites are sent the bases that they signed without.
-    rest_due_at: Option<Millis>,
     pub(super) listing: Listing,
     roster_snapshots: RosterSnapshots,
     /// What to say once the write in flight succeeds.
@@ -139,7 +137,6 @@ impl LeaderState {
             leases: Leases::inherit(state, now),
             slots: Slots::new(state, now),
             fan_out: FanOut::default(),
-            rest_due_at: None,
             listing: Listing::default(),
             roster_snapshots: RosterSnapshots::default(),
             deferred: Vec::new(),
@@ -240,11 +237,6 @@ impl LeaderState {
             self.keeping.continuity.note_doubt(now);
         }
         self.serve_keepers(state, outputs, now);
-        if self.rest_due_at.take_if(|at| now >= *at).is_some() {
-            state
-                .members()
-                .for_each(|(site, _)| self.fan_out.enqueue(site));
-        }
         self.fan_out.end_overdue_turns(now);
         self.send_versions(state, outputs);
         self.fetch_members(outputs, now);

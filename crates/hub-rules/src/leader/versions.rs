@@ -18,9 +18,6 @@ impl LeaderState {
         now: Millis,
     ) {
         let bytes = self.slots.published(state);
-        if state.watermark() == state.last_index() || self.rest_due_at.is_none() {
-            self.rest_due_at = Some(now + 3 * GRACE_MS);
-        }
         for (site, _) in state.members() {
             self.tell_version(state, outputs, site);
         }
@@ -54,23 +51,12 @@ impl LeaderState {
             return;
         };
         let (listing, sites) = (self.listing, self.slots.reader_count());
-        if listing.quarters.is_none()
-            && listing.needs_shelves(sites)
-            && !replace(&mut session.versions.is_shelving, true)
-        {
+        if listing.needs_shelves(sites) && !replace(&mut session.versions.is_shelving, true) {
             outputs.push(Output::Send(session.link, ToSite::UseShelves));
         }
         let line_bytes_a_ms = self.slots.pace.line_bytes_a_ms();
         let is_worth_listing = |bytes| listing.is_worth(sites * bytes, line_bytes_a_ms);
-        let subset = listing
-            .quarters
-            .filter(|_| self.rest_due_at.is_some())
-            .map(|it| (site, it));
-        let next_update = |relay| {
-            session
-                .versions
-                .next_update(relay, is_worth_listing, subset)
-        };
+        let next_update = |relay| session.versions.next_update(relay, is_worth_listing);
         let Some(update) = self.slots.current().and_then(next_update) else {
             return;
         };

@@ -111,9 +111,6 @@ pub struct Opener {
     contributions: Vec<(SiteId, Digest)>,
     own: Option<Arc<Contribution>>,
     opened: BTreeMap<SiteId, Arc<Opened>>,
-    /// The contributions of the next version whose covers have yet to come.
-    pub withheld: BTreeMap<SiteId, Digest>,
-    lacking: Vec<(SiteId, Digest)>,
 }
 
 impl Opener {
@@ -171,9 +168,7 @@ impl Opener {
             None => (site, cover.name(site, spec)),
         };
         let contributions = covers.iter().map(named).collect_vec();
-        let lacking = Vec::from_iter(self.withheld.clone());
-        let all = contributions.iter().merge(&lacking).copied().collect_vec();
-        if version_name(spec, all.iter().map(|&(_, name)| name)) != version.name {
+        if version_name(spec, contributions.iter().map(|&(_, name)| name)) != version.name {
             return Err(Unopened::Forged("its name is of other contributions"));
         }
         let (mut own_contribution, mut opened) = (None, BTreeMap::new());
@@ -206,8 +201,7 @@ impl Opener {
             contribution.open_parts(&Parcels::new());
             opened.insert(site, Arc::new(contribution));
         }
-        (self.contributions, self.own) = (all, own_contribution);
-        self.lacking = lacking;
+        (self.contributions, self.own) = (contributions, own_contribution);
         self.opened = opened;
         Ok(())
     }
@@ -221,11 +215,6 @@ impl Opener {
             .collect();
         let find = |part: &SealedPart| known.get(&part.name).copied().cloned();
         cover.parts.iter().map(find).collect()
-    }
-
-    /// Whether any of the version's bases has yet to come.
-    pub fn lacks_bases(&self) -> bool {
-        !self.lacking.is_empty()
     }
 
     /// The site's own contribution to the version.
@@ -253,7 +242,6 @@ impl Opener {
         let mut members = Members {
             contributions: self.contributions.clone(),
             own: self.own.clone(),
-            missing: self.lacking.clone(),
             ..Members::default()
         };
         for (&site, opened) in &self.opened {
