@@ -80,6 +80,10 @@ impl Shelves {
         free
     }
 
+    fn has_answered(&self, hub: u8) -> bool {
+        self.hubs.get(&hub) == Some(&None)
+    }
+
     fn may_yet_answer(&self, now: Millis, hub: u8) -> bool {
         matches!(self.hubs.get(&hub), Some(&Some(heard_at)) if now < heard_at + SILENCE_MS)
     }
@@ -90,6 +94,22 @@ struct Awaited {
     version: VersionUpdate,
     since: Millis,
     asked: Vec<u8>,
+    /// How long the quickest of them took.
+    quickest_ms: Option<Millis>,
+}
+
+impl Awaited {
+    fn may_wait(&mut self, now: Millis, shelves: &Shelves, lease_ms: Millis) -> bool {
+        let waited_ms = now.saturating_sub(self.since);
+        if self.asked.iter().any(|&hub| shelves.has_answered(hub)) {
+            self.quickest_ms.get_or_insert(waited_ms);
+        }
+        // Otherwise one hub on a slow line would cost more than a dead one.
+        let is_lagging = |quickest_ms| waited_ms >= 2 * quickest_ms + SILENCE_MS;
+        waited_ms < lease_ms / LEASE_DIVISOR
+            && !self.quickest_ms.is_some_and(is_lagging)
+            && (self.asked.iter()).any(|&hub| shelves.may_yet_answer(now, hub))
+    }
 }
 
 /// What has become of a version.
@@ -135,6 +155,7 @@ impl Collecting {
             version,
             since: now,
             asked: shelves.ask(now, own, &wanted, outputs),
+            quickest_ms: None,
         });
     }
 
@@ -155,11 +176,8 @@ impl Collecting {
         lease_ms: Millis,
     ) -> Option<Collected> {
         let is_whole = self.listed.values().all(Option::is_some);
-        let Awaited { mut version, .. } = self.awaited.take_if(|awaited| {
-            is_whole
-                || now >= awaited.since + lease_ms / LEASE_DIVISOR
-                || !(awaited.asked.iter()).any(|&hub| shelves.may_yet_answer(now, hub))
-        })?;
+        let is_over = |awaited: &mut Awaited| is_whole || !awaited.may_wait(now, shelves, lease_ms);
+        let Awaited { mut version, .. } = self.awaited.take_if(is_over)?;
         if !is_whole {
             self.listed.retain(|_, cover| cover.is_some());
             let digests = self.listed.keys().copied().collect();
@@ -176,5 +194,68 @@ impl Collecting {
             version.slots = version.slots.iter().map(enclose).collect();
         }
         Some(Collected::Whole(version))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tamsin_protocol::Presence;
+
+    use super::*;
+
+    const LEASE_MS: Millis = 28_000;
+
+    /// When a site that is linked to hubs 2 and 3 gives up a version of which no cover ever comes.
+    /// `happen` is called every 100 ms.
+    fn given_up_at(shelves: &mut Shelves, happen: impl Fn(Millis, &mut Shelves)) -> Millis {
+        let listed = |site| {
+            let presence = Presence {
+                site: SiteId(site),
+                shards_serving: 1,
+                shards_total: 1,
+                share_serving: Some(1.0),
+            };
+            SlotUpdate::Listed(presence, Digest([site as u8; 32]))
+        };
+        let version = VersionUpdate {
+            slots: (1..=4).map(listed).collect(),
+            ..VersionUpdate::default()
+        };
+        let mut collecting = Collecting::default();
+        collecting.begin(0, SiteId(1), version, shelves, &mut Vec::new());
+        let ends = |&now: &Millis| {
+            happen(now, shelves);
+            collecting.conclude(now, shelves, LEASE_MS).is_some()
+        };
+        (0..LEASE_MS).step_by(100).find(ends).unwrap()
+    }
+
+    fn linked() -> Shelves {
+        let mut shelves = Shelves::default();
+        shelves.link(2);
+        shelves.link(3);
+        shelves
+    }
+
+    #[test]
+    fn hubs_that_hang_cost_half_a_second_once() {
+        let mut shelves = linked();
+        assert_eq!(given_up_at(&mut shelves, |_, _| ()), 500);
+        assert_eq!(given_up_at(&mut shelves, |_, _| ()), 0);
+    }
+
+    #[test]
+    fn a_slow_hub_gets_twice_as_long_as_the_other_took_and_half_a_second() {
+        let happen = |now, shelves: &mut Shelves| match now {
+            200 => shelves.note_answer(2),
+            _ => shelves.hear(now, 3),
+        };
+        assert_eq!(given_up_at(&mut linked(), happen), 900);
+    }
+
+    #[test]
+    fn covers_that_keep_arriving_are_awaited_for_a_quarter_of_a_lease() {
+        let happen = |now, shelves: &mut Shelves| shelves.hear(now, 3);
+        assert_eq!(given_up_at(&mut linked(), happen), 7_000);
     }
 }

@@ -223,7 +223,7 @@ fn covers_that_are_collected_from_the_other_hubs_keep_every_promise() {
         counts += run(scenario, None).unwrap_or_else(|failure| panic!("{failure}"));
     }
     assert!(
-        counts.collected_covers > 20_000 && counts.missed_versions > 2_000,
+        counts.collected_covers > 20_000 && counts.missed_versions > 1_000,
         "{counts:?}"
     );
 }

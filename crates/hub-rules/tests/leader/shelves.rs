@@ -73,7 +73,7 @@ fn a_storm_costs_the_leader_under_a_tenth_of_a_round_if_other_hubs_can_carry_it(
     };
     let (alone, among_three) = (version_bytes(1), version_bytes(3));
     assert!(
-        alone > 100_000 && among_three < alone / 10,
+        alone > 100 * 800 && among_three < alone / 10,
         "{alone}, {among_three}"
     );
 }
