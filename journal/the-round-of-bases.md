@@ -4,7 +4,7 @@
 That *round* is 1.6 MB at 40 hospitals, or 0.26 s at 50 Mbit/s. [At 400](four-hundred-hospitals.md) it is 161 MB, or 1.3 s at 1 Gbit/s, of a storm that should take 2.
 
 **The decision.** The fence still waits for every base, but the hubs that do not lead carry them. We built the rival, in which a site signs with only some bases, far enough to time it.
-It is quicker, and it costs small hospitals several points of AUROC meanwhile.
+It is little quicker, and it costs small hospitals several points of AUROC meanwhile.
 
 ## Signing with only some bases
 
@@ -67,7 +67,18 @@ These are switches in one release build, on a 32-core AMD EPYC VM that did nothi
 **These runs show no gain in a storm's time at 40 hospitals, and both designs miss the aim of 0.8 s.** There are too few of them to show a tenth of a second. Listing from 200 kB on gave 1.25 s.
 The round was only a third of the leader's bytes, and even a quarter of it left 1.1 s.
 
-SCALED
+On hubs' lines of 10 Mbit/s, a round of 40 hospitals takes as long as one of 400 does on a gigabit. These runs alternated, with a debug build on a very busy machine, where up to 7% of the packets were late.
+
+    tamsin-lab bench --hubs 3 --records 400k --storm 500 --rate 100 --arrivals 0 --network regional --hub-mbit 10 --scenarios storm
+
+| | the leader sends all | the other hubs carry | a quarter first |
+|---|---|---|---|
+| the storm, s | 3.00, 3.75, 3.59 | 2.20, 2.03, **3.45** | 2.09, 2.61, 1.99 |
+| from the leader, MB | 2.7, 2.7, 2.7 | 1.1, 1.7, **2.8** | 1.5, 1.7, 1.3 |
+| AUROC lost at the one sample | 0.0 to 0.2 | 0.0 | 3.3 to 4.7 |
+
+Where the other hubs carried the round, the storm was as quick as with a quarter of it, and lost nothing. **In the third run the leader listed nothing, and we have not traced why.**
+The offers may have come in several versions that were each too small, or one quick version may have made the line seem wide.
 
 **We have no run at 400 hospitals.** Both that we began were cut off by our own limit of 85 s. By arithmetic, the leader's round falls from 161 MB to 7.3, and each other hub sends 80 MB, which takes 0.64 s in place of 1.3.
 The keepers' pages and the heads were another 29 to 38 MB, and this does not change them.
@@ -80,6 +91,7 @@ Sending differences is no use, since the noise is drawn anew for each version. C
 ## What is left
 
 - The leader's line carries no share of a listed round. With a third of it, the round at 400 would take 0.43 s, but the leader would send 54 MB more.
+- The leader judges each version by itself, and its line by the last version. It should go by all that is under way.
 - The first version of a session encloses its covers, so a storm in which the leader dies gains nothing.
 - Members still come from the leader alone.
 
