@@ -193,6 +193,18 @@ tests:
           - exp_labels: {severity: critical, instance: a, job: tamsin-site}
             exp_annotations: {summary: "a does not answer."}
 
+  - name: a hospital that does not keep up
+    interval: 1m
+    input_series:
+      - {series: 'tamsin_sites_lagging{instance="a"}', values: 0 1x9}
+    alert_rule_test:
+      - {alertname: TamsinSiteLagging, eval_time: 5m, exp_alerts: []}
+      - alertname: TamsinSiteLagging
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "A hospital is connected but is not keeping up, so it may refuse predictions."}
+
   - name: keepers that stop saving
     interval: 1m
     input_series:

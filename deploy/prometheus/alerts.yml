@@ -67,6 +67,13 @@ groups:
         annotations:
           summary: A hub is down or behind.
 
+      - alert: TamsinSiteLagging
+        expr: max(tamsin_sites_lagging) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A hospital is connected but is not keeping up, so it may refuse predictions.
+
       - alert: TamsinTooFewKeepers
         expr: max(tamsin_keepers_saving) < max(tamsin_keepers_quorum)
         for: 1m

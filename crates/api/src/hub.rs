@@ -92,6 +92,7 @@ async fn scrape(State(watched): Watched) -> Result<Scrape> {
     if let Some(keepers) = &health.keepers {
         scrape.keepers(keepers);
     }
+    scrape.lagging_sites(&health.lagging_sites);
     Ok(scrape)
 }
 

@@ -16,6 +16,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::{Metric, Registry};
 use rustix::fs::StatVfs;
+use tamsin_protocol::SiteId;
 use tamsin_protocol::overview::{Backlog, Keepers};
 
 pub const MEDIA_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -139,6 +140,17 @@ impl Scrape {
             "Keepers that must save a request before it is acknowledged",
             keepers.quorum as u64,
         );
+    }
+
+    pub fn lagging_sites(&mut self, sites: &[SiteId]) {
+        let help = "Hospitals that this hub hears as leader, but that are not keeping up";
+        self.gauge("sites_lagging", help, sites.len() as u64);
+        let lagging = Family::<[(&str, String); 1], Gauge>::default();
+        for site in sites {
+            lagging.get_or_create(&[("site", site.to_string())]).set(1);
+        }
+        let help = "One series for each of those hospitals";
+        self.add("site_lagging", help, lagging);
     }
 
     pub fn backlog(&mut self, backlog: &Backlog) {

@@ -17,9 +17,11 @@ mod election;
 mod entry_builder;
 mod erasing;
 mod fan_out;
+mod fitness;
 mod gathering;
 mod handover;
 mod head_proofs;
+mod laggards;
 mod leader;
 mod leases;
 mod limited_linking;
@@ -54,6 +56,8 @@ use std::sync::Arc;
 
 use ed25519_dalek::VerifyingKey;
 use election::Election;
+use fitness::Fitness;
+pub use fitness::Rival;
 use leader::LeaderState;
 pub use output::{Dispatch, LinkId, Output, Write};
 pub use overview::{Counts, Overview};
@@ -117,6 +121,7 @@ pub struct Hub {
     hubs_voting: u32,
     election: Election,
     reach: Reach,
+    fitness: Fitness,
     stopping: Option<Stopping>,
     vacancy: Option<Vacancy>,
     outputs: Vec<Output>,
@@ -149,6 +154,7 @@ impl Hub {
             hubs_voting: 0,
             election: Election::default(),
             reach: Reach::default(),
+            fitness: Fitness::default(),
             stopping: None,
             vacancy: None,
             outputs: Vec::new(),
@@ -214,6 +220,21 @@ impl Hub {
         Some(leader.slots.silence_ms(now, site))
     }
 
+    /// The members that are heard but are not keeping up, in order, if this hub leads. They get no
+    /// leases, or only brief ones.
+    pub fn lagging_sites(&self, now: Millis) -> Option<Vec<SiteId>> {
+        let (Role::Leading(leader), state) = (&self.role, &self.state) else {
+            return None;
+        };
+        let is_lagging = |&site: &SiteId| {
+            leader.laggards.is_lagging(state, now, site)
+                && state.belongs(site)
+                && leader.slots.silence_ms(now, site) < state.away_after_ms()
+        };
+        let sites = state.members().map(|(site, _)| site);
+        Some(sites.filter(is_lagging).collect())
+    }
+
     /// The keepers and how they are doing, if this hub leads. While a handover is stuck, these are the
     /// former keepers, since every reply waits for them.
     pub fn keepers(&self, now: Millis) -> Option<Keepers> {
@@ -242,6 +263,7 @@ impl Hub {
         });
         match &self.role {
             Role::Leading(leader) => overview
+                .with_lagging(self.lagging_sites(now).unwrap_or_default())
                 .with_quotas(|site| leader.is_over_quota(site))
                 .without_completions_from(leader.keeping.first_unsaved_completion(&self.state)),
             _ => overview,
@@ -408,7 +430,7 @@ impl Hub {
             self.election.forget_silence();
             self.follow(now);
         }
-        let vacancy_wait_ms = self.wait_for_vacancy_ms();
+        let (vacancy_wait_ms, handicap_ms) = (self.wait_for_vacancy_ms(), self.handicap_ms());
         let events = match &mut self.role {
             _ if self.stopping.is_some() => self.last_events(now)?,
             Role::Following {
@@ -419,8 +441,7 @@ impl Hub {
                     0
                 } else {
                     let is_cold = !self.witnessed;
-                    self.election.wait_ms(&self.settings, is_cold, *quiet_since)
-                        + self.reach.handicap_ms()
+                    self.election.wait_ms(&self.settings, is_cold, *quiet_since) + handicap_ms
                 };
                 if heartbeat.is_none() || now < *quiet_since + vacancy_wait_ms.unwrap_or(wait_ms) {
                     return None;
@@ -438,6 +459,13 @@ impl Hub {
             {
                 self.follow(now + GRACE_MS);
                 return None;
+            }
+            Role::Leading(leader)
+                if leader.is_trusted(&self.state)
+                    && !self.reach.owes_fence(now, &self.state)
+                    && let Some(successor) = self.fitness.take_successor(now) =>
+            {
+                leader.resignation(&self.state, now, Some(successor))
             }
             Role::Leading(leader) => {
                 self.gathers_until = leader.gathers_until(&self.state, now);
@@ -544,6 +572,7 @@ impl Hub {
             leader.announce(&written, &mut self.outputs, dispatch);
         } else {
             self.reach.take_office(now, &self.state);
+            self.fitness.take_office();
             self.election.forget_silence();
             let greet = |&link| Output::Send(link, ToSite::Greeting);
             self.outputs.extend(self.links.keys().map(greet));

@@ -1,6 +1,6 @@
 //! Drives a production [`Hub`] as its daemon does.
 
-use tamsin_hub_rules::{Hub, LinkId, Output, Settings, Write};
+use tamsin_hub_rules::{Hub, LinkId, Output, Rival, Settings, Write};
 use tamsin_protocol::{
     Allowance, Answer, Entry, LogIndex, Millis, Precautions, Query, Reply, ToHub, ToSite,
 };
@@ -171,7 +171,11 @@ impl HubProcess {
                 Write::Touch(_) => 0,
             };
             (self.is_slow, self.touching) = (length_ms > 0, None);
-            let arrival = env.now + length_ms + env.dice.span(latency_ms);
+            let delay_ms = match node {
+                Node::Hub(hub) => env.delay_ms(hub),
+                Node::Site(_) => 0,
+            };
+            let arrival = env.now + length_ms + delay_ms + env.dice.span(latency_ms);
             env.at(
                 arrival,
                 Event::Ledger(self.process, Request::Write { attempt, write }),
@@ -205,6 +209,7 @@ impl HubProcess {
 
     fn tick(&mut self, env: &mut Env, now: Millis) {
         env.at(env.now + TICK_MS, Event::Hub(self.process, Input::Tick));
+        self.compare_delays(env, now);
         if self
             .writing
             .take_if(|(_, since)| now >= *since + GIVE_UP_MS)
@@ -239,13 +244,30 @@ impl HubProcess {
         }
     }
 
+    /// The others' reports may be wrong: those that are down or cut off still look quick.
+    fn compare_delays(&mut self, env: &Env, now: Millis) {
+        let Node::Hub(own) = self.process.node else {
+            unreachable!("this is a hub")
+        };
+        let rivals = (0..env.scenario.hubs).filter(|&hub| hub != own);
+        let rivals = Vec::from_iter(rivals.map(|hub| Rival {
+            hub: hub as u8 + 1,
+            delay_ms: env.delay_ms(hub),
+            sites_linked: u32::MAX,
+        }));
+        self.hub.compare_delays(now, env.delay_ms(own), &rivals);
+    }
+
     fn carry_out(&mut self, env: &mut Env, output: Output) {
         match output {
             Output::Send(_, ToSite::Decision(Ok(admitted))) => {
                 env.at(env.now, Event::Admitted(admitted.site))
             }
             Output::Send(link, message) => {
-                if matches!(message, ToSite::Grant { .. }) {
+                if let ToSite::Grant { lease_ms, .. } = message {
+                    let is_brief =
+                        lease_ms == 1_000 && self.hub.state().granted_lease_ms() > lease_ms;
+                    env.counts.brief_leases += u64::from(is_brief);
                     env.oracle.hub_grants_lease();
                 }
                 if matches!(message, ToSite::Welcome(_))

@@ -116,6 +116,8 @@ pub struct Counts {
     pub restarts_in_place: u64,
     /// Leaders that gave up their office.
     pub resignations: u64,
+    /// Leases of one second, where the hospitals have agreed on longer ones.
+    pub brief_leases: u64,
     /// Changes of the lease that settled.
     pub lease_changes: u64,
     /// Fences that were written while leases of an earlier, greater length may have been running.
@@ -167,6 +169,7 @@ impl std::ops::AddAssign for Counts {
         self.farewells += other.farewells;
         self.restarts_in_place += other.restarts_in_place;
         self.resignations += other.resignations;
+        self.brief_leases += other.brief_leases;
         self.lease_changes += other.lease_changes;
         self.fences_after_shortening += other.fences_after_shortening;
         self.fence_holds += other.fence_holds;

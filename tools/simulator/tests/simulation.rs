@@ -194,6 +194,27 @@ fn leases_that_overtake_long_messages_and_slow_entries_keep_every_promise() {
 }
 
 #[test]
+fn slow_leaders_and_sites_that_stutter_keep_every_promise() {
+    let mut counts = Counts::default();
+    for seed in 500..700 {
+        let mut scenario = Scenario {
+            lease_ms: 5_000,
+            duration_ms: 30_000,
+            fault_ms: 20_000,
+            always_serving: false,
+            ..Scenario::of(seed)
+        };
+        scenario.faults.truncate(seed as usize % 3);
+        scenario.faults.extend([Fault::SlowHub, Fault::StutterSite]);
+        counts += run(scenario, None).unwrap_or_else(|failure| panic!("{failure}"));
+    }
+    assert!(
+        counts.resignations > 50 && counts.brief_leases > 50,
+        "{counts:?}"
+    );
+}
+
+#[test]
 fn versions_that_serve_before_their_members_have_arrived_keep_every_promise() {
     let mut counts = Counts::default();
     for seed in 300..500 {

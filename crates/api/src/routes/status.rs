@@ -380,6 +380,7 @@ fn site_overview(standing: &Standing, name: Option<&HospitalName>) -> SiteOvervi
         },
         erasures_owed: standing.owed,
         over_quota: standing.over_quota,
+        lagging: standing.lagging,
         roster: match (standing.roster_known, standing.unheard) {
             (true, _) => RosterState::Known,
             (_, true) => RosterState::Unconfirmed,

@@ -145,7 +145,7 @@ impl LeaderState {
     fn announce_event(&mut self, written: &Written, outputs: &mut Vec<Output>, event: &Event) {
         let Written { state, now, .. } = *written;
         match event {
-            Event::Join(incarnation) => self.leases.grant(*incarnation, now),
+            Event::Join(incarnation) => _ = self.grant(state, now, *incarnation),
             Event::Lapse(incarnation) => self.leases.lapse(*incarnation),
             Event::Publish(_) => self.announce_version(state, outputs, now),
             Event::Admit(_) => {
@@ -251,23 +251,23 @@ impl LeaderState {
                 return self.hand_over_query(state, outputs, now, (link, id, query));
             }
             DeferredReply::Grant(incarnation, asked_at) => {
-                self.leases.grant(incarnation, now);
+                let lease_ms = self.grant(state, now, incarnation);
                 self.tell_if_whole(state, outputs, site);
                 ToSite::Grant {
                     asked_at,
-                    lease_ms: self.slots.reprieves.lease_ms(state, now),
+                    lease_ms,
                     watermark: state.leased_from(),
                     hubs_voting,
                 }
             }
             DeferredReply::Renewal(incarnation, asked_at) => {
-                self.leases.grant(incarnation, now);
+                let lease_ms = self.grant(state, now, incarnation);
                 let watermark = state.watermark();
                 return outputs.push(Output::Send(
                     link,
                     ToSite::Renewal {
                         asked_at,
-                        lease_ms: self.slots.reprieves.lease_ms(state, now),
+                        lease_ms,
                         watermark,
                     },
                 ));

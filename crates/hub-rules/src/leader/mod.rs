@@ -19,9 +19,9 @@ use std::sync::Arc;
 
 use ed25519_dalek::VerifyingKey;
 use tamsin_protocol::{
-    Application, CallId, CopyName, Event, LogIndex, Millis, Precautions, Pseudonym, Query,
-    ReceiptKey, Reply, RosterSnapshot, SignedConfiguration, SignedHead, Signer, SiteId, Subject,
-    ToSite,
+    Application, CallId, CopyName, Event, Incarnation, LogIndex, Millis, Precautions, Pseudonym,
+    Query, ReceiptKey, Reply, RosterSnapshot, SignedConfiguration, SignedHead, Signer, SiteId,
+    Subject, ToSite,
 };
 use tamsin_state::State;
 
@@ -29,6 +29,7 @@ use super::entry_builder::DeferredReply;
 use super::fan_out::FanOut;
 use super::gathering::Gathering;
 use super::head_proofs::HeadProofs;
+use super::laggards::{BRIEF_LEASE_MS, Laggards};
 use super::leases::Leases;
 use super::output::{LinkId, Output};
 use super::quota::{Quotas, Welcomes};
@@ -73,6 +74,7 @@ pub(super) struct LeaderState {
     receipt_key: ReceiptKey,
     welcomes: Welcomes,
     leases: Leases,
+    pub(super) laggards: Laggards,
     pub(super) slots: Slots,
     fan_out: FanOut,
     roster_snapshots: RosterSnapshots,
@@ -133,6 +135,7 @@ impl LeaderState {
             receipt_key: settings.receipt_key,
             welcomes: Welcomes::default(),
             leases: Leases::inherit(state, now),
+            laggards: Laggards::default(),
             slots: Slots::new(state, now),
             fan_out: FanOut::default(),
             roster_snapshots: RosterSnapshots::default(),
@@ -197,6 +200,17 @@ impl LeaderState {
         !self.quotas.used_up(site).is_empty()
     }
 
+    /// Notes a lease for this process, and returns how long it may be.
+    fn grant(&mut self, state: &State, now: Millis, incarnation: Incarnation) -> Millis {
+        let lease_ms = self.slots.reprieves.lease_ms(state, now);
+        if lease_ms > BRIEF_LEASE_MS && self.laggards.stutters(now, incarnation.site) {
+            self.leases.grant_briefly(incarnation, now);
+            return BRIEF_LEASE_MS;
+        }
+        self.leases.grant(incarnation, now);
+        lease_ms
+    }
+
     pub(super) fn site_at(&self, link: LinkId) -> Option<SiteId> {
         self.sites.get(&link).copied()
     }
@@ -233,6 +247,7 @@ impl LeaderState {
         if !self.is_trusted(state) {
             self.keeping.continuity.note_doubt(now);
         }
+        self.laggards.review(state, now);
         self.serve_keepers(state, outputs, now);
         self.fan_out.end_overdue_turns(now);
         self.send_versions(state, outputs);

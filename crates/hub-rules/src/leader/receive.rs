@@ -81,7 +81,9 @@ impl LeaderState {
             self.evidence.note_trail(site, hello.trail);
             let continuity = &mut self.keeping.continuity;
             continuity.begin_session(now, &hello, preamble.renewing_at.is_some());
-            let session = Session::new(link, &preamble, hello);
+            self.laggards.begin_session(state, now, hello.incarnation);
+            let mut session = Session::new(link, &preamble, hello);
+            (session.renewing_at).take_if(|_| self.laggards.is_stalled(state, now, site));
             self.sessions.insert(site, session);
             return;
         }
@@ -98,6 +100,7 @@ impl LeaderState {
         }
         self.slots.hear(now, site);
         self.keeping.hear(now, site);
+        self.laggards.hear(now, site);
     }
 
     /// Returns whether an honest site could have sent the message.
@@ -115,6 +118,7 @@ impl LeaderState {
             .expect("`sites` lists only live sessions");
         match message {
             ToHub::Hello(_) | ToHub::Ping => true,
+            ToHub::Renew { .. } if self.laggards.is_stalled(state, now, site) => true,
             ToHub::Renew { asked_at } => {
                 session.renewing_at = Some(asked_at);
                 true
@@ -147,7 +151,9 @@ impl LeaderState {
             _ if !session.is_welcomed() => false,
             ToHub::Ask { asked_at } => {
                 let continuity = &mut self.keeping.continuity;
-                if continuity.allows_lease(state, now, session.incarnation, asked_at) {
+                if continuity.allows_lease(state, now, session.incarnation, asked_at)
+                    && !self.laggards.is_stalled(state, now, site)
+                {
                     session.asked_at = Some(asked_at);
                 }
                 true
@@ -195,6 +201,7 @@ impl LeaderState {
                     state.contains(&cosigned.head) && cosigned.head.watermark <= state.watermark();
                 if possible {
                     self.leases.cosign(state, session.incarnation, cosigned);
+                    self.laggards.note_signature(site, cosigned.head.watermark);
                 }
                 possible
             }

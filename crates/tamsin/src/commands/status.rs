@@ -134,10 +134,17 @@ fn network_concerns(network: &Network) -> Vec<String> {
         erasures_owed,
         roster,
         over_quota,
+        lagging,
         ..
     } in &network.sites
     {
         let label = hospital_label(site, name.as_ref());
+        if *lagging {
+            concerns.push(format!(
+                "{label} is not keeping up, and may refuse predictions. Check its machine and its \
+                 line to the hubs, including whether large packets get through."
+            ));
+        }
         if *over_quota {
             concerns.push(format!(
                 "{label} has used up a quota of the ledger. Its own status says what that holds up."
@@ -317,12 +324,14 @@ fn print(concerns: &[String], network: Option<&Network>, statuses: &[Status]) {
             patients,
             share_serving,
             erasures_owed,
+            lagging,
             ..
         },
     ) in labels.iter().zip(sites)
     {
         let own = statuses.iter().find(|status| status.site == *site);
         let state = match state {
+            Presence::Online if *lagging => "lagging",
             Presence::Online if own.is_some_and(|status| !status.settled) => "busy",
             Presence::Online => "online",
             Presence::Away => "away",
@@ -407,6 +416,7 @@ mod tests {
                 erasures_owed: 2,
                 roster: RosterState::Known,
                 over_quota: false,
+                lagging: false,
             }];
             let as_of = Timestamp(hours * HOUR_MS);
             network_concerns(&Network {
