@@ -34,7 +34,8 @@ The last four came to light after the work on speed had begun. The first prototy
 | A Python learner is tried on a GPU | **Missed.** None could be had. |
 | A storm's ledger work takes 0.4 s at 60M identifiers | **Missed.** It fell [from 2.1 to 1.1 s](one-read-for-each-erasure.md) at 6M, and has not been timed at 60M. The rest is processor time on the leader's thread. |
 | A list is one object | Done [for clients](a-list-is-one-object.md), and [in part inside](a-list-in-one-call.md). The keepers still get a copy for each erasure, holders name each patient, and the ids go to the hubs twice. |
-| A storm of 50,000 takes 1.5 s, and one of 5,000 on loopback 200 ms | **Missed;** see [the figures](what-lists-and-trees-gain.md). |
+| A storm of 50,000 takes 1.5 s, and one of 5,000 on loopback 200 ms | **Missed.** The long storm fell [from 6.3 to 3.3 s](what-lists-and-trees-gain.md), and the short one is level with 58204880. Loads beside the long one take twice as long, and we have not found why. |
+| A storm with trees takes 2.5 s, and refuses nothing | **In part.** It takes 2.1 s, but refuses about a third of the predictions meanwhile where the trees matter, since no replay is handed over yet. |
 | The fence does not wait for the round of bases | **Not in this release.** See below. |
 | A node that is half alive costs no more than a dead one | **Not in this release.** See below. |
 
