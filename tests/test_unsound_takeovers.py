@@ -126,9 +126,9 @@ def test_a_site_that_answers_from_its_base_alone_is_not_ready_to_drop_it(
 
 
 def load_twelve_septic_hours(net: Federation) -> None:
-    """They are enough for one shard, but not for two."""
+    """They are enough for one shard, but not for two. With more patients, some would be held out by chance."""
     table = "patient_id,encounter_id,hour,HR,SepsisLabel\n"
-    table += "".join(f"p{number},1,1,{70 + number % 30},{int(number < 12)}\n" for number in range(300))
+    table += "".join(f"p{number},1,1,{70 + number % 30},{int(number < 12)}\n" for number in range(200))
     net.persist("site-1", "/v1/records", data=table, headers={"Content-Type": "text/csv"})
 
 

@@ -26,7 +26,8 @@ class Plain(SklearnLearner):
 
 def check() -> str:
     c = Cluster(1, 1, "--worker", worker(learner("plain", PLAIN)), "--no-base")
-    table = "".join(f"p{number},e1,1,{70 + number % 30},{int(number < 12)}\n" for number in range(300))
+    # With more patients, some of the septic ones would be held out by chance.
+    table = "".join(f"p{number},e1,1,{70 + number % 30},{int(number < 12)}\n" for number in range(200))
     put(c, "site-1", table)
     c.settle()
     if "control" not in sys.argv:
@@ -40,7 +41,7 @@ def check() -> str:
     c.start("site-1")
     put(c, "site-1", table)
     c.until(
-        "it is trained", lambda: (found := status(c, "site-1"))["settled"] and found["rows_trained"] >= 300
+        "it is trained", lambda: (found := status(c, "site-1"))["settled"] and found["rows_trained"] >= 200
     )
     reply = c.call("site-1", "/v1/predict", STAY)
     need(reply.status == 200, f"BUG: with all records back, a prediction gets {reply.body.decode()}")
