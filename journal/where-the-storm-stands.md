@@ -69,9 +69,17 @@ These three change the rules, and the simulator had not run whole on any of them
 
 **Two outside tests** had about 20 minutes each on 269d4e12. That of [lists](outside-test-of-the-storms-lists.md) found nothing, and that of [the trees](outside-test-of-trees.md) one wrong answer. The date of a purge that waited, which brought certificate format 6, has had no tester.
 
-**[The promise check](checking-the-promises.md#after-lists-in-one-call)** ran for eleven minutes on that commit, with 23 of about 80 kinds of fault. It found no loss and no wrong answer, and failed through a mistake of its judge. It has not run on the last fixes.
+**[The promise check](checking-the-promises.md#after-lists-in-one-call)** ran for eleven minutes on that commit, with 23 of about 80 kinds of fault. It found no loss and no wrong answer, and failed through a mistake of its judge.
 
-Chaos at full size, new ranges of seeds, most planted bugs and most reproductions of earlier bugs have not run on this code.
+**All checks ran a third time, in a clone of 64114891, and one test failed.** The 2,099 Rust tests, the simulator's 24 and 938 Python tests passed, and so did the scripts of bugs when run apart.
+The failed test needs ten of its twelve septic hours in training. Since patients are held out for a score, three of them are missing in about one federation of 160. That test and one script now have 200 patients, of whom none is held out.
+Both were run again, and the whole was not. Nobody else has read that change.
+
+**A promise check of four minutes then ran on that program, with `--learner trees` and seed 74201, and failed.** It had 12 faults, 95,862 requests and 636 erasures, and found no loss and no wrong answer.
+It broke promises 130 and 220 by refused predictions. Its set-up gives sites `min_serving_share = 0` only if the learner's flags name a layout, so these had the default, while its judge assumed otherwise. That is not mended.
+
+Of 116 reproductions of earlier bugs in lists, loads, drafts, persons and stays, 115 passed on that program. The other did not find the program on its path, and passed once it did.
+The tester's padded stays now get the risks of their control. Chaos at full size, new ranges of seeds and most planted bugs have not run on this code.
 
 ## Leads that nobody has reproduced
 
