@@ -73,7 +73,11 @@ These three change the rules, and the simulator had not run whole on any of them
 
 **All checks ran a third time, in a clone of 64114891, and one test failed.** The 2,099 Rust tests, the simulator's 24 and 938 Python tests passed, and so did the scripts of bugs when run apart.
 The failed test needs ten of its twelve septic hours in training. Since patients are held out for a score, three of them are missing in about one federation of 160. That test and one script now have 200 patients, of whom none is held out.
-Both were run again, and the whole was not. Nobody else has read that change.
+Both were run again, and the whole was not.
+
+**A last second reading** found that change as strict, although those tests no longer have held-out patients. So are the two corrections of the judge of promises.
+It found that the registries test had come to wait for its trouble to end, where it once demanded none at once. That is undone, and the test then passed twelve times on 269d4e12.
+Promise 7 now says that purges which an earlier release dated keep their dates. Promise 188 is weaker by design, since `predict` now retries for one second and not for 30.
 
 **A promise check of four minutes then ran on that program, with `--learner trees` and seed 74201, and failed.** It had 12 faults, 95,862 requests and 636 erasures, and found no loss and no wrong answer.
 It broke promises 130 and 220 by refused predictions. Its set-up gives sites `min_serving_share = 0` only if the learner's flags name a layout, so these had the default, while its judge assumed otherwise. That is not mended.

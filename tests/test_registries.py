@@ -222,7 +222,7 @@ def test_requests_that_no_log_gives_back_wait_for_an_officer_or_for_the_next_lis
         # The first try finds the loss and gets 503, and the client sends the list again.
         site.registry(NAME).send(ids(0, 14))
         assert all(are_erased(net, ids(0, 14)))
-        eventually(lambda: site.status()["trouble"] is None)
+        assert site.status()["trouble"] is None
         assert '"registry_requests_lost"' in net.call("site-1", "/v1/audit-trail/latest").text
 
 
