@@ -103,6 +103,16 @@ def test_a_learner_can_copy_a_file_but_changes_no_files_mode_or_times(tmp_path):
     )
 
 
+def test_a_learner_can_name_its_threads_as_cuda_does_but_can_empty_no_file(tmp_path):
+    """CUDA opens this file with O_TRUNC. If that is refused, it reports that there is no GPU."""
+    done = check(tmp_path, "Path('/proc/thread-self/comm').write_text('cuda')")
+    assert done.returncode == 0, done.stderr
+
+    (outside := tmp_path / "outside").write_text("kept")
+    done = check(tmp_path, "open('outside', 'w')")
+    assert (done.returncode, outside.read_text()) == (1, "kept"), done.stderr
+
+
 def test_a_site_that_starts_ends_its_own_frozen_workers_and_no_others(federation, tmp_path, strings):
     spill = """
     if (stay := Path(os.environ["STRINGS"], "stay")).exists() and data.count == 2:

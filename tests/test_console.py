@@ -54,7 +54,7 @@ def test_from_a_registry_file_to_a_certificate_by_keyboard(page, net, tmp_path):
     expect(dialog.get_by_text("Before", exact=True).filter(visible=True)).to_have_count(6)
     expect(dialog.get_by_role("heading", name="of model part")).to_have_count(6)
     tamsin("verify", downloaded(page, "Download certificate"), "--trust", net.folder / "trust.json")
-    press(page, "button", "Print")
+    press(page, "button", "Print for the patient's file")
     expect(page.frame_locator("iframe").locator("body")).to_contain_text(
         net.erase("site-1", ["MRN-everywhere"])[0]
     )

@@ -468,7 +468,7 @@ def test_only_a_resend_that_is_newer_than_a_dropped_correction_ends_its_alarm(ho
     assert not hospital.is_missing()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/which-hour-is-newer.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/decisions/which-hour-is-newer.md")
 def test_a_resend_ends_the_alarm_although_no_copy_has_the_rows_that_the_restored_hub_expects(
     hospital: Hospital,
 ) -> None:
@@ -548,7 +548,7 @@ def test_a_stay_that_was_erased_just_before_a_loss_need_not_be_sent_again(hospit
 
 
 PROLONGED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/left_out_hour_prolongs_the_alarm.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/left_out_hour_prolongs_the_alarm.md"
 )
 
 

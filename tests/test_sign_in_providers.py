@@ -90,7 +90,7 @@ def test_a_list_outlasts_a_session_and_its_certificate_has_names(hospital, brows
     for button in ["Review", "Erase 1 patient"]:
         press(page, "button", button)
     expect(page.get_by_role("status")).to_have_text("1 of 1 erased")
-    for button in ["Request ", "Print"]:
+    for button in ["Request ", "Print for the patient's file"]:
         press(page, "button", button)
     printed = page.frame_locator("iframe").locator("body")
     for words in ["Requested byAnn Officer", "Issued by St Mary's (site-1)", "Held bySt Mary's (site-1)"]:

@@ -67,6 +67,13 @@ groups:
         annotations:
           summary: A hub is down or behind.
 
+      - alert: TamsinSiteLagging
+        expr: max(tamsin_sites_lagging) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A hospital is connected but is not keeping up, so it may refuse predictions.
+
       - alert: TamsinTooFewKeepers
         expr: max(tamsin_keepers_saving) < max(tamsin_keepers_quorum)
         for: 1m
@@ -156,3 +163,42 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} does not answer."
+
+      - alert: TamsinTlsExpiring
+        expr: tamsin_tls_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.purpose }} certificate of {{ $labels.instance }} has less than 14 days left."
+
+  # These compare the last day with the 13 before it, once those have four samples.
+  # journal/decisions/metrics-of-drift.md has the rates of false alarms from which the limits were chosen.
+  - name: tamsin-drift
+    interval: 4m
+    rules:
+      # The left side is the share of risks that would have to change their band for the two periods
+      # to agree. A small unit's share varies more by chance, so its limit is higher.
+      - alert: TamsinRisksDrifting
+        expr: |
+          sum without (band) (abs(
+              increase(tamsin_sampled_risks_total[1d])
+                / ignoring (band) group_left () (increase(tamsin_sampled_predictions_total[1d]) > 0)
+            - increase(tamsin_sampled_risks_total[13d] offset 1d)
+                / ignoring (band) group_left () (increase(tamsin_sampled_predictions_total[13d] offset 1d) >= 2000)
+          )) / 2
+          > clamp_min(5.5 / sqrt(increase(tamsin_sampled_predictions_total[1d])), 0.1)
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The risks at {{ $labels.instance }} are spread differently than in the last two weeks."
+
+      - alert: TamsinInputMissing
+        expr: |
+          increase(tamsin_sampled_missing_inputs_total[1d])
+            / ignoring (input) group_left () (increase(tamsin_sampled_predictions_total[1d]) > 0)
+          - increase(tamsin_sampled_missing_inputs_total[13d] offset 1d)
+            / ignoring (input) group_left () (increase(tamsin_sampled_predictions_total[13d] offset 1d) >= 2000)
+          > 0.3
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "Predictions at {{ $labels.instance }} lack {{ $labels.input }} far more often than in the last two weeks."

@@ -1,4 +1,4 @@
-"""Records a run under faults, and judges it against docs/promises.md. Exits with 1 and `BUG: ...` if a promise was broken, and with 2 if the run proved too little.
+"""Records a run under faults, and judges it against promises.md. Exits with 1 and `BUG: ...` if a promise was broken, and with 2 if the run proved too little.
 
     python3 -B scripts/promises/check.py [--tamsin PATH] [--seed N] [--seconds S] [--hubs 1|3] [--sites 5|8] [--learner ridge|trees|mlp|mlp-alone|python] [--self-test]
 

@@ -1,4 +1,4 @@
-"""Judges a record of record.py against docs/promises.md. It reads nothing else.
+"""Judges a record of record.py against promises.md. It reads nothing else.
 
 Exits with 1 if a promise was broken, and with 2 if one was never put to the test or the recorder itself failed.
 Every event has `t0` and `t1`, when it was sent and answered. "A before B" always means A's t1 < B's t0.
@@ -70,7 +70,7 @@ class History:
 
     def applies(self, number):
         """A lone hub has no peers to catch up with, and the default learner has no members to lack."""
-        return {51: len(self.terms["hubs"]) > 1, 130: bool(self.terms["layout"])}.get(number, True)
+        return (dict.fromkeys((51, 231), len(self.terms["hubs"]) > 1) | dict.fromkeys((130, 229), bool(self.terms["layout"]))).get(number, True)
 
     def epoch(self, e):
         return bisect(self.losses, e["t1"])
@@ -691,7 +691,7 @@ def documented(h):
     yield from ((e["exit"] is None, e, f"{e['node']} exited by itself") for e in h.by_op["alive"])
     leaving = {e["leaving"] for e in h.by_op["propose"]}
     also = {"erase": [409], "approve": [403, 404, 409], "cancel": [404, 409], "certificate": [404, 409], "draft": [404], "version": [404], "contribution": [404],
-            "me": [401], "meddle": [403], "mistyped": [422], "batch-draft": [404], "batch-approval": [404, 409], "list": [404]}
+            "me": [401], "meddle": [403], "mistyped": [422], "batch-draft": [404], "batch-approval": [404, 409], "list": [404], "letter": [404]}
     for e in h.events:
         if "status" in e:
             forbidden = e["site"] in leaving or (e["op"], e["who"]) == ("erase", "feed")

@@ -18,8 +18,11 @@ from pathlib import Path
 import fhir
 from charts import ChartStories
 from clients import COLUMNS, together, until
+from half_alive import HalfAliveScenes
 from lasting import LastingScenes
+from letters import LetterClients
 from nodes import (
+    COLLECTS_BASES,
     HUBS,
     LAST_PATIENCE,
     LEASE,
@@ -34,10 +37,8 @@ from nodes import (
     tamsin,
 )
 from overlapping import OverlappingScenes
-from refusing import RefusingScenes
 from restoring import RestoringScenes
 from retraining import RetrainingScenes
-from serving import ServingScenes
 
 LEARNERS = {"ridge": [], "mlp": ["--learner", "mlp", "--shards", "3", "--slices", "4", "--setting", "epochs=100"]}
 LEARNERS["mlp-alone"] = LEARNERS["mlp"] + ["--no-base"]
@@ -46,7 +47,7 @@ LEARNERS["python"] = ["--shards", 2, "--slices", 2]  # and --worker
 TREES = Path(__file__).resolve().with_name("marked_trees.py")
 
 
-class Run(RestoringScenes, LastingScenes, ChartStories, OverlappingScenes, ServingScenes, RetrainingScenes, RefusingScenes):
+class Run(RestoringScenes, LastingScenes, ChartStories, OverlappingScenes, HalfAliveScenes, RetrainingScenes, LetterClients):
     """The faults, the operator who follows the runbooks after each, and the end."""
 
     @contextmanager
@@ -107,6 +108,7 @@ class Run(RestoringScenes, LastingScenes, ChartStories, OverlappingScenes, Servi
             **self.stay_faults(),
             **self.overlapping_faults(),
             **self.refusing_faults(),
+            **self.half_alive_faults(site),
             "join": (None, self.newcomer_forgotten),
             "remove-site": (None, self.removed)}
         if self.worker:
@@ -128,7 +130,8 @@ class Run(RestoringScenes, LastingScenes, ChartStories, OverlappingScenes, Servi
 
     def last_deck(self) -> dict:
         """A full run ends with these faults. Once the lease has been long, recoveries wait for that length, which would blunt the other faults."""
-        return {"leave-quorum-out": (None, lambda: self.whole_quorum_down("withdrawal", leaves_quorum_out=True)), **self.serving_faults()}
+        return {"leave-quorum-out": (None, lambda: self.whole_quorum_down("withdrawal", leaves_quorum_out=True)), **self.serving_faults(),
+                "stutter-holder": (None, self.stuttering_holder)}
 
     @contextmanager
     def restored_alone(self, site):
@@ -304,7 +307,7 @@ class Run(RestoringScenes, LastingScenes, ChartStories, OverlappingScenes, Servi
 
     def play(self, kinds, seconds):
         self.note("begin", seed=self.seed, lease=LEASE, limit=LIMIT, limit_seconds=LIMIT_SECONDS, limited=LIMITED, sites=[*SITES, NEWCOMER], hubs=HUBS,
-                  layout=self.layout, has_base=self.has_base, default_lease=self.default_lease, only_faults=kinds, approved_seconds=self.approved_seconds, clock=time.time() - now())
+                  collects_bases=COLLECTS_BASES, layout=self.layout, has_base=self.has_base, default_lease=self.default_lease, only_faults=kinds, approved_seconds=self.approved_seconds, clock=time.time() - now())
         self.firewall(), self.start(*SITES, *HUBS)
         together(*(lambda site=site: self.admit(random.Random(site), site, 100) for site in SITES))
         self.heal()
@@ -316,6 +319,7 @@ class Run(RestoringScenes, LastingScenes, ChartStories, OverlappingScenes, Servi
         self.threads += [self.repeat(self.probe_hub, hub, 0.15) for hub in HUBS] + [self.repeat(self.wait_for_state, n, 0.2) for n in range(2)]
         self.threads += [self.repeat(self.clerk, f"clerk{n}", 0.5) for n in range(6)]
         self.threads += [self.repeat(self.certify, None, 0.1), self.repeat(lambda rng, _: self.scan(rng.choice(self.sites)), None, 0.3)]
+        self.threads += [self.repeat(self.take_letter, None, 0.2)]
         self.back_up_in_turn(SITES + HUBS)
         later_decks = [] if kinds else [self.last_deck, self.default_lease_faults]
         if self.strike(kinds or list(self.deck()), seconds) and all(self.strike(list(deck()), 0) for deck in later_decks):
@@ -335,6 +339,7 @@ def options():
     parser.add_argument("--serve-while-retraining", type=int, default=0, metavar="SECONDS", help="with --learner python or mlp; 15 suits the scenes")
     parser.add_argument("--hubs", choices=["1", "3"], default="3")
     parser.add_argument("--sites", choices=["5", "8"], default="5", help="with 8, there are seven keepers and a hospital that can replace one")
+    parser.add_argument("--collect-bases", action="store_true", help="sites collect bases from the hubs that do not lead, as in a large federation")
     parser.add_argument("--faults", type=lambda text: text.split(","), help="only these kinds, as in kill-site,lose-ledger")
     parser.add_argument("--stories", type=lambda text: text.split(","), help="clerks play only these, as in plain,fhir")
     return parser
@@ -346,7 +351,8 @@ if __name__ == "__main__":
     given = parser.parse_args()
     if "OWN_NETWORK" not in os.environ:
         os.execvpe("unshare", ["unshare", "--net", "--mount", sys.executable, "-B", *sys.argv],
-                   os.environ | {"OWN_NETWORK": "1", "TAMSIN": str(given.tamsin), "PROMISES_HUBS": given.hubs, "PROMISES_SITES": given.sites})
+                   os.environ | {"OWN_NETWORK": "1", "TAMSIN": str(given.tamsin), "PROMISES_HUBS": given.hubs, "PROMISES_SITES": given.sites,
+                                 "PROMISES_COLLECT": str(given.collect_bases)})
     system("ip", "link", "set", "lo", "up")
     system("mount", "-t", "tmpfs", "none", "/dev/shm")  # since workers sweep what they find there
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("stopped"))

@@ -8,6 +8,7 @@ import os
 import signal
 import threading
 import time
+from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 
 from clients import COLUMNS, Clients, together, until
@@ -313,13 +314,18 @@ class Scenes(Clients):
     def workers_struck(self, site, how):
         patient = self.patient_at(site)
         self.load(site, [patient], correct=True)
+        with self.workers_signalled(site, how):
+            self.is_purged_in_time(patient, [site])
+            yield
+
+    @contextmanager
+    def workers_signalled(self, site: str, how: signal.Signals) -> Iterator[None]:
         workers = until(lambda: children(self.running[site].pid), 5)
         workers += [child for worker in workers for child in children(worker)]
         handles = []  # which never come to mean another process
         for pid in workers:
             with suppress(ProcessLookupError):
                 handles.append(os.pidfd_open(pid)), signal.pidfd_send_signal(handles[-1], how)
-        self.is_purged_in_time(patient, [site])
         yield
         for handle in handles:
             with suppress(ProcessLookupError):

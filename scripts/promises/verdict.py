@@ -3,8 +3,10 @@ import argparse
 import sys
 
 # Importing these adds their judges and their lies to the lists.
+import judge_half_alive  # noqa: F401
 import judge_keepers  # noqa: F401
 import judge_lasting  # noqa: F401
+import judge_letters  # noqa: F401
 import judge_lists  # noqa: F401
 import judge_persons  # noqa: F401
 import judge_refusing  # noqa: F401

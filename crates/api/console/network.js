@@ -79,13 +79,14 @@ function summary({ sites, backlog, hubs, hubs_voting }) {
   ];
 }
 
-function hospital({ site, state, silent_ms, patients, share_serving, erasures_owed, over_quota }, caller) {
+function hospital({ site, state, silent_ms, patients, share_serving, erasures_owed, over_quota, lagging }, caller) {
   const name = hospitalName(site);
   const presence = state === "away" ? `away ${duration(silent_ms)}` : state !== "online" ? state : site === caller.site && "here";
   return h(state === "online" ? "li" : "li.away",
     h("div", h("strong", name), h("span.note", presence)),
     meter(`${Math.floor(100 * share_serving)}% in the model`, [["good", patients * share_serving], ["empty", patients * (1 - share_serving)]]),
     h("div.note", h("span", name !== site && [h("code", site), " · "], plural(patients, "patient")),
+      lagging && h("strong", "not keeping up"),
       over_quota && h("strong", "over its quota"),
       erasures_owed > 0 && h("strong", `${count(erasures_owed)} to erase`)));
 }

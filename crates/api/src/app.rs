@@ -14,7 +14,9 @@ use tamsin_records::Columns;
 use tamsin_site::Site;
 use tokio::sync::{Mutex, Notify, RwLock, watch};
 
+use crate::cds_clients::CdsClients;
 use crate::deposits::Deposits;
+use crate::drift::Drift;
 use crate::fetches::Fetches;
 use crate::metrics::Requests;
 use crate::sign_in::SignIn;
@@ -43,10 +45,13 @@ pub struct AppState {
     pub mapping: Mapping,
     /// Absent if the site has no identity provider.
     pub sign_in: Option<Arc<SignIn>>,
+    pub cds_clients: CdsClients,
     pub requests: Requests,
+    pub drift: Drift,
     /// How many requests the standby model has answered since the process began.
     pub standby_answers: AtomicU64,
-    pub webhook_failing: Arc<AtomicBool>,
+    /// Why the receiver of the webhook does not take what is due.
+    pub webhook_trouble: std::sync::Mutex<Option<String>>,
 }
 
 /// What this process has told the ledger of the audit trail's length.

@@ -147,15 +147,15 @@ impl<'a> Attempt<'a> {
         }
     }
 
-    /// Call this before the request is sent.
-    pub async fn look_for_other_cases(
-        &mut self,
-        patients: &[Pseudonym],
-    ) -> Result<(), tamsin_site::Error> {
-        if !self.other_cases(patients.iter().copied()).is_empty() {
-            let head = self.app.site.with_rules(|rules| rules.head()).await?;
-            self.seen = head.map(|signed| signed.head.size);
-        }
+    /// Whether the sender has asked for any of these `patients` under another case.
+    pub fn has_other_cases(&self, patients: &[Pseudonym]) -> bool {
+        !self.other_cases(patients.iter().copied()).is_empty()
+    }
+
+    /// If so, call this before the request is sent.
+    pub async fn note_head(&mut self) -> Result<(), tamsin_site::Error> {
+        let head = self.app.site.with_rules(|rules| rules.head()).await?;
+        self.seen = head.map(|signed| signed.head.size);
         Ok(())
     }
 

@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::time::{Duration, Instant};
 
 use tamsin_client::shapes::Timestamp;
-use tamsin_office::{Office, Undeposited, Unread};
+use tamsin_office::{Batch, Office, Undeposited, Unread};
 use tamsin_protocol::sealing::{PieceSize, seal_batch};
 use tamsin_protocol::trail::{DamagedDeposit, Deposit, Deposited};
 use tamsin_protocol::{Answer, Query};
@@ -31,6 +31,8 @@ const FETCH_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Pieces are large for as long as full ones are taken this quickly.
 const QUICK_PIECE: Duration = Duration::from_millis(1_500);
+/// A batch is cut again into large pieces only if it has so many small ones left.
+const RECUT_PIECES_MIN: usize = 4;
 
 /// What the ledger has of the trail, and what it lacks.
 #[derive(Clone)]
@@ -219,19 +221,31 @@ impl Deposits {
     }
 
     async fn send(&self, standing: &mut Standing) -> Result<()> {
-        let mut is_last = false;
+        let (mut is_last, mut cut_small) = (false, None);
         loop {
             while let Some(next) = standing.unsent.front().cloned() {
                 let after = standing.deposited;
-                let (sent_at, bytes) = (Instant::now(), next.piece.len());
-                standing.deposited = self.site.deposit(Deposit { after, ..next }).await?;
+                let next = Deposit { after, ..next };
+                let (sent_at, bytes, is_mere_part) =
+                    (Instant::now(), next.piece.len(), next.is_mere_part());
+                standing.deposited = self.site.deposit(next).await?;
                 standing.unsent.pop_front();
-                self.last_id
-                    .store(standing.deposited.prefix.last_id, Ordering::SeqCst);
+                if !is_mere_part {
+                    self.last_id
+                        .store(standing.deposited.prefix.last_id, Ordering::SeqCst);
+                }
                 if sent_at.elapsed() > QUICK_PIECE {
                     standing.piece_size = PieceSize::Small;
                 } else if bytes >= PieceSize::Small.content_bytes() {
                     standing.piece_size = PieceSize::Large;
+                }
+                // A storm's 202 waits for its batch, and each piece for a write. So if the first shows
+                // that the link is wide, beginning again is quicker than going on.
+                if let Some(batch) = cut_small.take()
+                    && standing.piece_size == PieceSize::Large
+                    && standing.unsent.len() >= RECUT_PIECES_MIN
+                {
+                    standing.unsent = self.cut(&batch, standing);
                 }
             }
             if is_last {
@@ -241,28 +255,30 @@ impl Deposits {
             let Some(batch) = self.office.next_batch(undeposited, after.prefix).await? else {
                 return Ok(());
             };
-            let secret = &self.site.config().secret;
-            let mut pieces = seal_batch(
-                secret,
-                &batch.bytes,
-                batch.has_requests,
-                standing.piece_size,
-            )
-            .into_iter();
-            while let Some(piece) = pieces.next() {
-                let prefix = if pieces.len() == 0 {
-                    batch.prefix
-                } else {
-                    after.prefix
-                };
-                standing.unsent.push_back(Deposit {
-                    after,
-                    prefix,
-                    piece,
-                });
-            }
-            (standing.undeposited, is_last) = (batch.rest, batch.is_last);
+            standing.unsent = self.cut(&batch, standing);
+            (standing.undeposited, is_last) = (batch.rest.clone(), batch.is_last);
+            cut_small = (standing.piece_size == PieceSize::Small).then_some(batch);
         }
+    }
+
+    /// The deposits that give the ledger `batch`. Only the last adds to what those before have.
+    fn cut(&self, batch: &Batch, standing: &Standing) -> VecDeque<Deposit> {
+        let (secret, after) = (&self.site.config().secret, standing.deposited);
+        let pieces = seal_batch(
+            secret,
+            &batch.bytes,
+            batch.has_requests,
+            standing.piece_size,
+        );
+        let mut deposits = VecDeque::from_iter(pieces.into_iter().map(|piece| Deposit {
+            after,
+            prefix: after.prefix,
+            piece,
+        }));
+        if let Some(last) = deposits.back_mut() {
+            last.prefix = batch.prefix;
+        }
+        deposits
     }
 
     async fn deposited(&self) -> Result<Deposited> {

@@ -8,9 +8,11 @@ mod admission;
 mod app;
 mod askers;
 mod authors;
+mod cds_clients;
 mod console;
 mod contract;
 mod deposits;
+mod drift;
 mod error;
 mod extract;
 mod fetches;
@@ -36,6 +38,7 @@ mod review;
 mod routes;
 mod schemas;
 mod server;
+pub mod serving;
 mod sign_in;
 mod spreadsheet;
 mod standby;
@@ -56,7 +59,7 @@ pub use hub::serve_hub;
 pub use memory::share_heap_if_addresses_are_limited;
 pub use parquet_sandbox::parquet_sandbox;
 pub use server::listen;
-use sign_in::SignIn;
+use sign_in::{Portal, SignIn};
 use tamsin_fhir::Mapping;
 use tamsin_office::{Office, Owner};
 use tamsin_records::Columns;
@@ -85,10 +88,16 @@ pub async fn serve(listener: TcpListener, site: Site) -> Result<(), Error> {
     if opens_trail_first {
         site.connect();
     }
-    let sign_in =
-        (config.oidc.as_ref()).map(|settings| SignIn::new(config, settings, office.clone()));
+    let sign_in = (config.oidc.as_ref()).map(|settings| {
+        SignIn::new(
+            config,
+            settings,
+            Portal::console(config, settings, office.clone()),
+        )
+    });
     let app = Arc::new(AppState {
         sign_in: sign_in.transpose()?.map(Arc::new),
+        cds_clients: cds_clients::CdsClients::new(config)?,
         deposits: deposits::Deposits::new(site.clone(), office.clone()),
         office,
         waiting_links: Default::default(),
@@ -102,15 +111,18 @@ pub async fn serve(listener: TcpListener, site: Site) -> Result<(), Error> {
         columns,
         mapping,
         requests: Default::default(),
+        drift: Default::default(),
         standby_answers: Default::default(),
-        webhook_failing: Arc::default(),
+        webhook_trouble: Default::default(),
     });
     let config = app.site.config();
     if let Some(settings) = &config.webhook {
-        tokio::spawn(webhook::Notifier::new(&app, settings)?.run(app.webhook_failing.clone()));
+        tokio::spawn(webhook::Notifier::new(&app, settings)?.run());
     }
     tokio::spawn(routes::drafts::watch_links(app.clone()));
     tokio::spawn(standby::keep_trail(app.clone()));
+    let watched = app.clone();
+    tokio::spawn(async move { watched.drift.keep_hours().await });
     tokio::spawn(plausibility::watch(app.clone()));
     tokio::spawn(routes::retention::enforce(app.clone()));
     tokio::spawn(workflows::follower::run(app.clone()));
@@ -135,5 +147,5 @@ pub async fn serve(listener: TcpListener, site: Site) -> Result<(), Error> {
         )
         .merge(console::routes())
         .merge(sign_in::routes(app.sign_in.clone()));
-    server::serve(listener, &config.tls, router).await
+    server::serve(listener, &config.tls.config, router).await
 }

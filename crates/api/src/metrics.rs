@@ -1,21 +1,24 @@
-//! Prometheus metrics. Labels are routes as written in the code and statuses, so no id can get into
-//! one.
+//! Prometheus metrics. Labels are statuses, the names of columns and words from the code, so no id
+//! can get into one.
 
 use std::path::PathBuf;
 use std::sync::atomic::AtomicU64;
-use std::time::Instant;
+use std::time::{Instant, SystemTime};
 
 use axum::extract::{MatchedPath, Request, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use prometheus_client::encoding::{EncodeLabelSet, text};
-use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::Histogram;
+use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::{Metric, Registry};
 use rustix::fs::StatVfs;
+use tamsin_node::release;
+use tamsin_protocol::SiteId;
 use tamsin_protocol::overview::{Backlog, Keepers};
 
 pub const MEDIA_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -72,13 +75,25 @@ pub async fn time_request(
 pub struct Scrape(Registry);
 
 impl Scrape {
+    /// Starts with nothing. Every name will begin with `prefix`.
+    pub fn named(prefix: &str) -> Self {
+        Self(Registry::with_prefix(prefix))
+    }
+
     /// Starts with what every node reports. `folders` are those that it writes to.
     pub fn new<'a>(
         folders: impl IntoIterator<Item = &'a PathBuf>,
         hubs: usize,
         hubs_voting: u32,
     ) -> Self {
-        let mut scrape = Self(Registry::with_prefix("tamsin"));
+        let mut scrape = Self::named("tamsin");
+        let labels = [
+            ("version", release::VERSION.to_owned()),
+            ("wire_format", release::WIRE_FORMAT.to_string()),
+            ("vocabulary", release::VOCABULARY.to_string()),
+            ("folder_format", release::FOLDER_FORMAT.to_string()),
+        ];
+        scrape.add("build", "What the node runs", Info::new(labels));
         scrape.gauge("hubs", "Hubs in the federation", hubs as u64);
         scrape.gauge(
             "hubs_voting",
@@ -102,23 +117,60 @@ impl Scrape {
         scrape
     }
 
+    /// Adds a whole number that may rise and fall.
     pub fn gauge(&mut self, name: &str, help: &str, value: impl Into<u64>) {
         let gauge = Gauge::<u64, AtomicU64>::default();
         gauge.set(value.into());
         self.add(name, help, gauge);
     }
 
+    /// The same for a fraction.
     pub fn real_gauge(&mut self, name: &str, help: &str, value: f64) {
         let gauge = Gauge::<f64, AtomicU64>::default();
         gauge.set(value);
         self.add(name, help, gauge);
     }
 
+    /// Adds a number that only rises.
     pub fn counter(&mut self, name: &str, help: &str, value: u64) {
         self.add(name, help, ConstCounter::new(value));
     }
 
-    pub fn requests(&mut self, requests: &Requests) {
+    /// A counter for each of several values of one `label`.
+    pub fn counters(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &'static str,
+        counts: impl IntoIterator<Item = (String, u64)>,
+    ) {
+        let family = Family::<[(&str, String); 1], Counter>::default();
+        for (value, count) in counts {
+            family.get_or_create(&[(label, value)]).inc_by(count);
+        }
+        self.add(name, help, family);
+    }
+
+    pub(crate) fn certificates(
+        &mut self,
+        https_expiry: SystemTime,
+        etcd_expiry: Option<SystemTime>,
+    ) {
+        let family = Family::<[(&str, &str); 1], Gauge<u64, AtomicU64>>::default();
+        let etcd = etcd_expiry.map(|expiry| ("etcd", expiry));
+        for (purpose, expiry) in etcd.into_iter().chain([("https", https_expiry)]) {
+            let since_epoch = expiry.duration_since(SystemTime::UNIX_EPOCH);
+            let gauge = family.get_or_create(&[("purpose", purpose)]);
+            gauge.set(since_epoch.unwrap_or_default().as_secs());
+        }
+        self.add(
+            "tls_expiry_timestamp_seconds",
+            "When the first TLS certificate that the node cannot renew by itself expires",
+            family,
+        );
+    }
+
+    pub(crate) fn requests(&mut self, requests: &Requests) {
         self.add(
             "http_request_seconds",
             "Time from a request's head to its reply",
@@ -126,7 +178,7 @@ impl Scrape {
         );
     }
 
-    pub fn keepers(&mut self, keepers: &Keepers) {
+    pub(crate) fn keepers(&mut self, keepers: &Keepers) {
         let (named, failing) = (keepers.sites.len() as u64, keepers.failing.len() as u64);
         self.gauge("keepers", "Hospitals that keep copies of the ledger", named);
         self.gauge(
@@ -141,7 +193,18 @@ impl Scrape {
         );
     }
 
-    pub fn backlog(&mut self, backlog: &Backlog) {
+    pub(crate) fn lagging_sites(&mut self, sites: &[SiteId]) {
+        let help = "Hospitals that this hub hears as leader, but that are not keeping up";
+        self.gauge("sites_lagging", help, sites.len() as u64);
+        let lagging = Family::<[(&str, String); 1], Gauge>::default();
+        for site in sites {
+            lagging.get_or_create(&[("site", site.to_string())]).set(1);
+        }
+        let help = "One series for each of those hospitals";
+        self.add("site_lagging", help, lagging);
+    }
+
+    pub(crate) fn backlog(&mut self, backlog: &Backlog) {
         let oldest_ms = backlog.oldest_accepted_ms.map_or(0, |accepted_ms| {
             backlog.as_of_ms.saturating_sub(accepted_ms)
         });

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use reqwest::{Certificate, Client, Url};
 
-const SYSTEM_AUTHORITIES: &str = "/etc/ssl/certs/ca-certificates.crt";
 const REPLY_LIMIT: Duration = Duration::from_secs(15);
 
 /// A client for the service at `url`. It trusts the authorities in the file `ca` of the site's
@@ -18,11 +17,11 @@ pub fn client(url: &Url, folder: &Path, ca: Option<&Path>) -> Result<Client, Str
         .timeout(REPLY_LIMIT)
         .redirect(reqwest::redirect::Policy::none());
     if url.scheme() == "https" {
-        let file = folder.join(ca.unwrap_or(Path::new(SYSTEM_AUTHORITIES)));
-        let unusable = |reason: String| format!("{}: {reason}", file.display());
-        let pem = std::fs::read(&file).map_err(|error| unusable(error.to_string()))?;
-        client = Certificate::from_pem_bundle(&pem)
-            .map_err(|error| unusable(error.to_string()))?
+        let authorities = match ca {
+            Some(file) => authorities_in(&folder.join(file))?,
+            None => system_authorities()?,
+        };
+        client = authorities
             .into_iter()
             .fold(client, reqwest::ClientBuilder::add_root_certificate)
             .https_only(true);
@@ -30,6 +29,36 @@ pub fn client(url: &Url, folder: &Path, ca: Option<&Path>) -> Result<Client, Str
         client = client.no_proxy();
     }
     client.build().map_err(|error| error.to_string())
+}
+
+fn authorities_in(file: &Path) -> Result<Vec<Certificate>, String> {
+    let unusable = |reason: String| format!("{}: {reason}", file.display());
+    let pem = std::fs::read(file).map_err(|error| unusable(error.to_string()))?;
+    Certificate::from_pem_bundle(&pem).map_err(|error| unusable(error.to_string()))
+}
+
+/// Those in `SSL_CERT_FILE` and `SSL_CERT_DIR`, or else wherever the distribution keeps them. Systems
+/// hold some that cannot be parsed, and those are passed over.
+fn system_authorities() -> Result<Vec<Certificate>, String> {
+    let found = rustls_native_certs::load_native_certs().certs.into_iter();
+    let usable = found
+        .filter(|der| rustls::RootCertStore::empty().add(der.clone()).is_ok())
+        .flat_map(|der| Certificate::from_der(&der));
+    Some(Vec::from_iter(usable))
+        .filter(|authorities| !authorities.is_empty())
+        .ok_or_else(|| {
+            "this system has no certificate authorities; install its package `ca-certificates`, or \
+             set `ca` or SSL_CERT_FILE"
+                .into()
+        })
+}
+
+/// A library's own message says little ("Request failed") without the errors beneath it.
+pub fn causes(error: &dyn std::error::Error) -> String {
+    match error.source() {
+        Some(source) => format!("{error}: {}", causes(source)),
+        None => error.to_string(),
+    }
 }
 
 /// Whether nobody on the network can read or change what goes to `url`.

@@ -11,7 +11,7 @@ use futures_util::stream;
 use http_body_util::BodyExt;
 use hyper::body::Body as _;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep};
 
 use crate::lane::{Lane, Room, SMALL_BODY_BYTES};
 use crate::pools;
@@ -42,9 +42,10 @@ impl<'a> Pace<'a> {
         // Nearly every step ends within the slack, and so sets only one timer.
         let refusal = async {
             sleep(self.slack).await;
-            match timeout_at(began + SILENCE_LIMIT, self.lane.contended()).await {
-                Ok(()) => Refusal::Overloaded,
-                Err(_) => Refusal::TooSlow,
+            tokio::select! {
+                biased;
+                () = self.lane.contended() => Refusal::Overloaded,
+                () = sleep_while_running(SILENCE_LIMIT - self.slack) => Refusal::TooSlow,
             }
         };
         let outcome = tokio::select! {
@@ -58,6 +59,14 @@ impl<'a> Pace<'a> {
 
     pub fn credit(&mut self, bytes: usize) {
         self.slack = SLACK.min(self.slack + Duration::from_secs_f64(bytes as f64 / BYTES_A_SECOND));
+    }
+}
+
+/// Sleeps in steps, so that a pause of the whole site uses up only one. The client was not silent then.
+async fn sleep_while_running(time: Duration) {
+    const STEPS: u32 = 30;
+    for _ in 0..STEPS {
+        sleep(time / STEPS).await;
     }
 }
 

@@ -14,6 +14,7 @@ pub const MEDIA_TYPE: &str = "application/problem+json";
 
 /// Why a request was refused. No text here may quote a patient's id or a measurement.
 #[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message says what it is")]
 pub enum Refusal {
     #[error("{0}")]
     Malformed(String),
@@ -23,6 +24,8 @@ pub enum Refusal {
     Unauthenticated,
     #[error("the token {name} expired at {}; `tamsin token` makes a new one", humantime::format_rfc3339_seconds(*.at))]
     Expired { name: String, at: SystemTime },
+    #[error("the JWT is refused: {0}")]
+    Jwt(String),
     #[error("the session has ended; sign in again")]
     SignedOut,
     #[error("a session works only from the console's own pages")]
@@ -124,7 +127,7 @@ impl Refusal {
             Self::Malformed(_) | Self::Records(Records::Json { .. }) => {
                 (StatusCode::BAD_REQUEST, "malformed")
             }
-            Self::Unauthenticated => (StatusCode::UNAUTHORIZED, "unauthenticated"),
+            Self::Unauthenticated | Self::Jwt(_) => (StatusCode::UNAUTHORIZED, "unauthenticated"),
             Self::Expired { .. } => (StatusCode::UNAUTHORIZED, "expired"),
             Self::SignedOut => (StatusCode::UNAUTHORIZED, "signed-out"),
             Self::CrossSite => (StatusCode::FORBIDDEN, "cross-site"),
@@ -193,6 +196,7 @@ impl Refusal {
         self.classify().0 == StatusCode::SERVICE_UNAVAILABLE
     }
 
+    /// As the reply shows it.
     pub fn into_problem(self) -> Problem {
         let (status, kind) = self.classify();
         let (row, column) = match &self {

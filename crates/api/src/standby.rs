@@ -42,6 +42,7 @@ pub fn predict(
         shards_serving: 0,
         shards_total: app.site.shards_last_served().into(),
         drivers: drivers(standby.model()),
+        alert_threshold: None,
         warnings: vec![warning()],
     })
 }

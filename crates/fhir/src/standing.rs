@@ -13,10 +13,14 @@ pub(crate) struct Standing {
     pub reported: Option<Reported>,
 }
 
+/// How far a result has come.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Stage {
+pub enum Stage {
+    /// It has not been verified.
     Preliminary,
+    /// It has.
     Final,
+    /// It was changed after that.
     Corrected,
 }
 

@@ -128,10 +128,13 @@ impl EntryBuilder<'_> {
                     outcome => outcome,
                 }
             }
-            Call::Deposit(deposit) => match self.deposit(quotas, site, deposit) {
-                Ok(()) => return DeferredReply::Deposited(id),
-                refused => refused,
-            },
+            Call::Deposit(deposit) => {
+                let is_mere_part = deposit.is_mere_part();
+                match self.deposit(quotas, site, deposit) {
+                    Ok(()) => return DeferredReply::Deposited { id, is_mere_part },
+                    refused => refused,
+                }
+            }
             Call::NoteUnwritten(pseudonyms) => {
                 let detail = |identifier| CompletionDetail::Unwritten { identifier, site };
                 let mut details = Vec::from_iter(pseudonyms.into_iter().map(detail));
@@ -323,8 +326,9 @@ impl EntryBuilder<'_> {
         let additions: Vec<[u8; 16]> = pseudonyms.iter().map(|pseudonym| pseudonym.0).collect();
         // Every enrolment lengthens the roster, so that a bound on the roster is a bound on the
         // writing.
-        let matches =
-            !additions.is_empty() && roster.root_with_new(&additions) == Some(commitment.root);
+        let growth = roster.growth(&additions);
+        let matches = !additions.is_empty()
+            && (growth.added(), growth.root()) == (additions.len(), commitment.root);
         if !matches || !self.enrolling.insert(site) {
             return Err(Reply::Unavailable(
                 "the commitment does not match the roster".into(),
@@ -337,6 +341,7 @@ impl EntryBuilder<'_> {
             commitment,
         };
         self.charge(quotas, site, event, purpose)?;
+        self.growths.push(growth);
         let name = Default::default();
         self.draft_rivals(tamsin_protocol::Author { site, name }, rivals);
         self.keep_drafts_of_enrolled(additions.into_iter().map(Pseudonym));

@@ -44,8 +44,13 @@ impl EntryBuilder<'_> {
     /// Keeps the drafts that records under these identifiers cause from resting on a roster, of which the
     /// keepers have no copy.
     pub(super) fn keep_drafts_of_enrolled(&mut self, enrolled: impl Iterator<Item = Pseudonym>) {
-        let may_wait = self.state.has_waiting_pairs() || !self.erasing.is_empty();
-        if !may_wait || self.state.vocabulary() < Vocabulary::THIRD {
+        if self.state.has_waiting_pairs() || !self.erasing.is_empty() {
+            self.remark_on_enrolled(enrolled);
+        }
+    }
+
+    fn remark_on_enrolled(&mut self, enrolled: impl Iterator<Item = Pseudonym>) {
+        if self.state.vocabulary() < Vocabulary::THIRD {
             return;
         }
         let mut remarks = Vec::new();
@@ -59,7 +64,7 @@ impl EntryBuilder<'_> {
                     .filter(|_| !self.is_erased(id))
                     .map(|other| PairRemark {
                         ends: ends(id, other),
-                        remark: Remark::Enrolled,
+                        remark: Remark::enrolled(id, other),
                     }),
             );
         }
@@ -82,7 +87,7 @@ impl EntryBuilder<'_> {
                 .ok()
         });
         let enrolled = BTreeSet::from_iter(waiting.filter(is_enrolled));
-        self.keep_drafts_of_enrolled(enrolled.into_iter());
+        self.remark_on_enrolled(enrolled.into_iter());
     }
 
     /// Gives new ids to some of the drafts whose ids the first vocabulary had given to other drafts before.

@@ -1,4 +1,4 @@
-//! When a follower takes over from a leader that has gone silent. `journal/a-change-of-leader.md` has
+//! When a follower takes over from a leader that has gone silent. `journal/measurements/a-change-of-leader.md` has
 //! the measurements.
 
 use std::ops::Range;

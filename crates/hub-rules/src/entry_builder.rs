@@ -1,12 +1,14 @@
 //! An entry in the making, and the replies that wait for it to be written.
 
 use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
 
 use tamsin_protocol::{
     Admission, CallId, CopyName, Denial, ErasureRequest, Event, Hello, Incarnation, Millis, Origin,
     PatientLink, Position, Pseudonym, Query, ReceiptKey, Reply, SiteId, Subject, encoded_bytes,
 };
 use tamsin_state::{Graph, State};
+use tamsin_transparency::Growth;
 
 use super::quota::{OVERHEAD_BYTES, Purpose, Quotas};
 
@@ -47,7 +49,10 @@ pub(super) enum DeferredReply {
     Reply(CallId, Reply),
     /// [`Reply::Done`], once the keepers have saved what that reports.
     OnceKept(CallId),
-    Deposited(CallId),
+    Deposited {
+        id: CallId,
+        is_mere_part: bool,
+    },
     Statuses(CallId, Vec<Pseudonym>),
     Linked(CallId, LinkReply),
     Answer(CallId, Query),
@@ -99,6 +104,8 @@ pub(super) struct EntryBuilder<'a> {
     /// What the last call gave back of removed hospitals' rosters.
     pub(super) roster_copies: Vec<Subject>,
     pub(super) enrolling: BTreeSet<SiteId>,
+    /// What its enrolments change in their rosters.
+    pub(super) growths: Vec<Arc<Growth>>,
     pub(super) vouching: BTreeSet<SiteId>,
     /// Set by an event that changes the rules, after which nothing more can be judged.
     pub(super) sealed: bool,
@@ -132,6 +139,7 @@ impl<'a> EntryBuilder<'a> {
             taken_back: Vec::new(),
             roster_copies: Vec::new(),
             enrolling: BTreeSet::new(),
+            growths: Vec::new(),
             vouching: BTreeSet::new(),
             sealed: false,
         }

@@ -8,6 +8,7 @@ use tamsin_protocol::{
     PatientLink, Position, Pseudonym, Reply, SiteId, Vocabulary,
 };
 use tamsin_state::{Graph, Reached, ends};
+use tamsin_tables::map_in_parts;
 
 use super::entry_builder::{EntryBuilder, Outcome, over_quota};
 use super::quota::{Purpose, Quotas};
@@ -43,6 +44,15 @@ struct Batch {
 }
 
 impl Batch {
+    fn with_room_for(requests: usize) -> Self {
+        Self {
+            requests: Vec::with_capacity(requests),
+            latest: HashMap::with_capacity(requests),
+            origins: HashMap::with_capacity(requests),
+            ..Self::default()
+        }
+    }
+
     fn push(&mut self, request: ErasureRequest) {
         self.latest.insert(request.pseudonym, request);
         self.requests.push(request);
@@ -94,6 +104,14 @@ fn ways_of(order: &ErasureOrder, reached: &Reached) -> Vec<[Pseudonym; 2]> {
     })
 }
 
+/// Adds `news` to `all`, and hashes nothing for the first call of an entry.
+fn merge<V>(all: &mut HashMap<Pseudonym, V>, news: HashMap<Pseudonym, V>) {
+    match all.is_empty() {
+        true => *all = news,
+        false => all.extend(news),
+    }
+}
+
 impl EntryBuilder<'_> {
     pub(super) fn is_erased(&self, pseudonym: Pseudonym) -> bool {
         self.erasing.contains_key(&pseudonym) || self.state.erasures().get(pseudonym).is_some()
@@ -101,12 +119,13 @@ impl EntryBuilder<'_> {
 
     /// The request that erases `pseudonym`, whether it is in the ledger, the entry or the batch.
     fn request_for(&self, batch: &Batch, pseudonym: Pseudonym) -> Option<ErasureRequest> {
-        let unwritten = batch
-            .latest
-            .get(&pseudonym)
-            .or(self.erasing.get(&pseudonym));
         let written = || self.state.erasures().request_for(pseudonym);
-        unwritten.copied().or_else(written)
+        self.unwritten_request(batch, pseudonym).or_else(written)
+    }
+
+    fn unwritten_request(&self, batch: &Batch, pseudonym: Pseudonym) -> Option<ErasureRequest> {
+        let latest = batch.latest.get(&pseudonym);
+        latest.or_else(|| self.erasing.get(&pseudonym)).copied()
     }
 
     /// The origin of an identifier that the erasure of `erased` takes with it.
@@ -160,17 +179,19 @@ impl EntryBuilder<'_> {
         let asked = orders.iter().map(|order| order.pseudonym);
         self.state.read_ahead(asked);
         let position = self.next_position();
-        let (mut batch, mut outcome) = (Batch::default(), Ok(()));
+        let erasures = self.state.erasures();
+        let written = map_in_parts(orders, |order| erasures.request_for(order.pseudonym));
+        let (mut batch, mut outcome) = (Batch::with_room_for(orders.len()), Ok(()));
         let (mut remarks, mut named_again) = (Vec::new(), Vec::new());
         let mut persons = Vec::new();
         let (events_before, links_before) = (self.events.len(), self.links.clone());
-        for order in orders {
+        for (order, written) in orders.iter().zip(written) {
             let mut request = ErasureRequest {
                 position,
                 reviewed: order.reviewed.is_some(),
                 ..ErasureRequest::new(order.pseudonym, self.wall_ms)
             };
-            match self.request_for(&batch, order.pseudonym) {
+            match self.unwritten_request(&batch, order.pseudonym).or(written) {
                 Some(earlier) => {
                     if order.approves.is_none() {
                         named_again.push((order, !earlier.asked));
@@ -523,8 +544,8 @@ impl EntryBuilder<'_> {
             self.events
                 .push(Event::Attribute(origins.dedup_with_count().collect()));
         }
-        self.origins.extend(batch.origins);
-        self.erasing.extend(batch.latest);
+        merge(&mut self.origins, batch.origins);
+        merge(&mut self.erasing, batch.latest);
         self.listed += batch.listed;
         self.events.extend(
             batch

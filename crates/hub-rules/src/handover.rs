@@ -1,4 +1,4 @@
-//! How a hub that is stopped cleanly hands its office over.
+//! How a hub hands its office over, when it is stopped cleanly or [another does better](super::fitness).
 //!
 //! Nothing that is promised rests on this. The successor claims the lead as after any failure, and only
 //! skips the wait for the leader's silence.
@@ -7,7 +7,7 @@ use tamsin_protocol::{Event, Millis};
 
 use super::election::STAGGER_MS;
 use super::vacancy::Stopping;
-use super::{Hub, Role};
+use super::{Hub, Rival, Role};
 
 /// How much longer the other hubs wait than the successor that the leader has named. That is enough
 /// for its claim to reach them.
@@ -31,6 +31,23 @@ impl Hub {
             && (self.is_following() || self.state.is_surveying())
     }
 
+    /// Notes this hub's own [delay](Rival::delay_ms), and the other hubs that could lead. Call it several
+    /// times a second.
+    pub fn compare_delays(&mut self, now: Millis, delay_ms: Millis, rivals: &[Rival]) {
+        let sites = self.sites_linked(now);
+        self.fitness.compare(now, delay_ms, sites, rivals);
+    }
+
+    /// Whether this hub has lately handed over for being slow, and so should be nobody's [`Rival`].
+    pub fn is_resting(&self, now: Millis) -> bool {
+        self.fitness.is_resting(now)
+    }
+
+    /// How much longer a follower waits before it takes over, to let a better hub go first.
+    pub(super) fn handicap_ms(&self) -> Millis {
+        self.reach.handicap_ms() + self.fitness.handicap_ms()
+    }
+
     /// The only events that a stopping hub still writes, once they are due.
     pub(super) fn last_events(&self, now: Millis) -> Option<Vec<Event>> {
         match (&self.role, self.stopping?) {
@@ -45,7 +62,7 @@ impl Hub {
     /// none has, or if this hub has started cold, and so should let the others go first.
     pub(super) fn wait_for_vacancy_ms(&self) -> Option<Millis> {
         let vacancy = self.vacancy.filter(|_| self.witnessed)?;
-        let turn_ms = STAGGER_MS * Millis::from(self.settings.index - 1) + self.reach.handicap_ms();
+        let turn_ms = STAGGER_MS * Millis::from(self.settings.index - 1) + self.handicap_ms();
         Some(match vacancy.successor {
             Some(successor) if successor == self.settings.index => self.reach.handicap_ms(),
             Some(_) => SUCCESSORS_START_MS + turn_ms,

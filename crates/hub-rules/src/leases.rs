@@ -5,11 +5,26 @@ use std::collections::{BTreeMap, VecDeque};
 use tamsin_protocol::{Departure, Event, Incarnation, LogIndex, Millis, SignedHead, SiteId};
 use tamsin_state::State;
 
+use super::laggards::BRIEF_LEASE_MS;
+
 #[derive(Default)]
 struct Account {
-    /// No lease of this process was asked for later than this.
+    /// No whole lease of this process was asked for later than this.
     granted_at: Millis,
+    /// By this time, each of its brief leases has run out.
+    brief_until: Millis,
     cosigned: Option<SignedHead>,
+}
+
+impl Account {
+    fn has_run_out(&self, state: &State, now: Millis) -> bool {
+        now >= self.brief_until && has_run_out(state, now, self.granted_at)
+    }
+}
+
+/// Whether every lease that was asked for by `granted_at` has ended.
+fn has_run_out(state: &State, now: Millis, granted_at: Millis) -> bool {
+    now >= granted_at + state.longest_lease_ms()
 }
 
 /// The leading hub's record of leases. It is all on that hub's own clock.
@@ -33,7 +48,7 @@ impl Leases {
                 incarnation,
                 Account {
                     granted_at: now,
-                    cosigned: None,
+                    ..Account::default()
                 },
             )
         });
@@ -69,6 +84,11 @@ impl Leases {
         self.accounts.entry(incarnation).or_default().granted_at = now;
     }
 
+    /// Notes a lease of at most [`BRIEF_LEASE_MS`].
+    pub(super) fn grant_briefly(&mut self, incarnation: Incarnation, now: Millis) {
+        self.accounts.entry(incarnation).or_default().brief_until = now + BRIEF_LEASE_MS;
+    }
+
     /// A survey has missed these sites. If lost entries granted them leases, they did so before this
     /// leader took over.
     pub(super) fn assume_lost_grants(&mut self, sites: &[SiteId]) {
@@ -88,8 +108,12 @@ impl Leases {
         self.accounts.entry(incarnation).or_default().cosigned = Some(cosigned);
     }
 
+    /// A signature is kept, since the process may join again and will not repeat it.
     pub(super) fn lapse(&mut self, incarnation: Incarnation) {
-        self.accounts.remove(&incarnation);
+        let account = self.accounts.get(&incarnation);
+        if account.is_some_and(|account| account.cosigned.is_none()) {
+            self.accounts.remove(&incarnation);
+        }
     }
 
     /// See [`ToHub::Ended`](tamsin_protocol::ToHub::Ended).
@@ -107,7 +131,7 @@ impl Leases {
     pub(super) fn expired(&self, state: &State, now: Millis) -> impl Iterator<Item = Incarnation> {
         self.in_ledger(state)
             .filter(move |&(incarnation, account)| {
-                self.has_ended(incarnation) || now >= account.granted_at + state.longest_lease_ms()
+                self.has_ended(incarnation) || account.has_run_out(state, now)
             })
             .map(|(incarnation, _)| incarnation)
     }
@@ -122,15 +146,14 @@ impl Leases {
         if self.watermarks.is_empty() {
             return None;
         }
-        let has_run_out = |granted_at: Millis| now >= granted_at + state.longest_lease_ms();
         let leased = self.in_ledger(state).filter(|&(incarnation, account)| {
-            !self.has_ended(incarnation) && !has_run_out(account.granted_at)
+            !self.has_ended(incarnation) && !account.has_run_out(state, now)
         });
         let signed_by_all = leased
             .map(|(_, account)| account.cosigned.map_or(0, |signed| signed.head.watermark))
             .fold(LogIndex::MAX, LogIndex::min);
         let &(watermark, _) = self.watermarks.iter().rfind(|&&(watermark, raised_at)| {
-            watermark <= signed_by_all || has_run_out(raised_at)
+            watermark <= signed_by_all || has_run_out(state, now, raised_at)
         })?;
         assert!(
             state.fenced_watermark() < watermark && watermark <= state.watermark(),

@@ -17,13 +17,16 @@ mod election;
 mod entry_builder;
 mod erasing;
 mod fan_out;
+mod fitness;
 mod gathering;
 mod handover;
 mod head_proofs;
+mod laggards;
 mod leader;
 mod leases;
 mod limited_linking;
 mod linking;
+mod listing;
 mod long_linking;
 mod output;
 mod overlap;
@@ -44,6 +47,7 @@ mod roster_transfer;
 mod sent_versions;
 mod session;
 mod settings;
+mod shelf;
 mod slots;
 mod stay_transfer;
 mod trail_checking;
@@ -54,7 +58,10 @@ use std::sync::Arc;
 
 use ed25519_dalek::VerifyingKey;
 use election::Election;
+use fitness::Fitness;
+pub use fitness::Rival;
 use leader::LeaderState;
+use listing::Listing;
 pub use output::{Dispatch, LinkId, Output, Write};
 pub use overview::{Counts, Overview};
 use reach::Reach;
@@ -62,6 +69,7 @@ pub use reconfiguring::PROPOSALS_A_SITE_MAX;
 use reprieves::Sightings;
 use settings::GRACE_MS;
 pub use settings::Settings;
+pub use shelf::Shelf;
 use tamsin_protocol::overview::Keepers;
 use tamsin_protocol::{
     CallId, Entry, Event, LogIndex, Millis, Precautions, Reply, RosterSnapshot, SiteId, ToHub,
@@ -104,6 +112,7 @@ pub struct Hub {
     /// See [`Hub::note_pause`].
     woke_at: Option<Millis>,
     precautions: Precautions,
+    listing: Listing,
     /// See [`Hub::vouch`].
     vouched_to: LogIndex,
     /// Changes of heartbeat seen since the last [`Event::Lead`].
@@ -117,6 +126,7 @@ pub struct Hub {
     hubs_voting: u32,
     election: Election,
     reach: Reach,
+    fitness: Fitness,
     stopping: Option<Stopping>,
     vacancy: Option<Vacancy>,
     outputs: Vec<Output>,
@@ -128,6 +138,10 @@ impl Hub {
     /// A follower that has read the ledger as far as `state`.
     pub fn new(settings: Settings, state: State, now: Millis) -> Self {
         Self {
+            listing: Listing {
+                other_hubs: usize::from(settings.hubs).saturating_sub(1),
+                chosen_bytes: None,
+            },
             settings,
             state,
             role: Role::Following {
@@ -149,6 +163,7 @@ impl Hub {
             hubs_voting: 0,
             election: Election::default(),
             reach: Reach::default(),
+            fitness: Fitness::default(),
             stopping: None,
             vacancy: None,
             outputs: Vec::new(),
@@ -190,6 +205,12 @@ impl Hub {
         self.precautions = precautions;
     }
 
+    /// Has a version list its covers once they have over so many bytes, to all sites together. Otherwise
+    /// the leader goes by the speed of its line. Call it before the first [`Hub::next_write`].
+    pub fn list_covers_from(&mut self, bytes: Option<usize>) {
+        self.listing.chosen_bytes = bytes;
+    }
+
     /// The hubs have proved that the ledger lost nothing before `log_index`, which
     /// [`State::to_vouch_for`] named. Only then may a survey end without enough keepers.
     pub fn vouch(&mut self, log_index: LogIndex) {
@@ -212,6 +233,21 @@ impl Hub {
             return None;
         };
         Some(leader.slots.silence_ms(now, site))
+    }
+
+    /// The members that are heard but are not keeping up, in order, if this hub leads. They get no
+    /// leases, or only brief ones.
+    pub fn lagging_sites(&self, now: Millis) -> Option<Vec<SiteId>> {
+        let (Role::Leading(leader), state) = (&self.role, &self.state) else {
+            return None;
+        };
+        let is_lagging = |&site: &SiteId| {
+            leader.laggards.is_lagging(state, now, site)
+                && state.belongs(site)
+                && leader.slots.silence_ms(now, site) < state.away_after_ms()
+        };
+        let sites = state.members().map(|(site, _)| site);
+        Some(sites.filter(is_lagging).collect())
     }
 
     /// The keepers and how they are doing, if this hub leads. While a handover is stuck, these are the
@@ -242,6 +278,7 @@ impl Hub {
         });
         match &self.role {
             Role::Leading(leader) => overview
+                .with_lagging(self.lagging_sites(now).unwrap_or_default())
                 .with_quotas(|site| leader.is_over_quota(site))
                 .without_completions_from(leader.keeping.first_unsaved_completion(&self.state)),
             _ => overview,
@@ -408,7 +445,7 @@ impl Hub {
             self.election.forget_silence();
             self.follow(now);
         }
-        let vacancy_wait_ms = self.wait_for_vacancy_ms();
+        let (vacancy_wait_ms, handicap_ms) = (self.wait_for_vacancy_ms(), self.handicap_ms());
         let events = match &mut self.role {
             _ if self.stopping.is_some() => self.last_events(now)?,
             Role::Following {
@@ -419,8 +456,7 @@ impl Hub {
                     0
                 } else {
                     let is_cold = !self.witnessed;
-                    self.election.wait_ms(&self.settings, is_cold, *quiet_since)
-                        + self.reach.handicap_ms()
+                    self.election.wait_ms(&self.settings, is_cold, *quiet_since) + handicap_ms
                 };
                 if heartbeat.is_none() || now < *quiet_since + vacancy_wait_ms.unwrap_or(wait_ms) {
                     return None;
@@ -438,6 +474,13 @@ impl Hub {
             {
                 self.follow(now + GRACE_MS);
                 return None;
+            }
+            Role::Leading(leader)
+                if leader.is_trusted(&self.state)
+                    && !self.reach.owes_fence(now, &self.state)
+                    && let Some(successor) = self.fitness.take_successor(now) =>
+            {
+                leader.resignation(&self.state, now, Some(successor))
             }
             Role::Leading(leader) => {
                 self.gathers_until = leader.gathers_until(&self.state, now);
@@ -544,10 +587,12 @@ impl Hub {
             leader.announce(&written, &mut self.outputs, dispatch);
         } else {
             self.reach.take_office(now, &self.state);
+            self.fitness.take_office();
             self.election.forget_silence();
             let greet = |&link| Output::Send(link, ToSite::Greeting);
             self.outputs.extend(self.links.keys().map(greet));
             let mut leader = LeaderState::new(&self.state, now, &self.settings, &self.precautions);
+            leader.listing = self.listing;
             let quiet_ms = self.witnessed.then_some(quiet_ms);
             leader.slots.inherit(&self.state, now, quiet_ms);
             let (timers, sightings) = (&mut leader.slots.reprieves, self.sightings.clone());

@@ -169,7 +169,6 @@ impl<'a> EntryBuilder<'a> {
         | LinkAction::Withdraw(lists) = &change.action
             && self.state.erasures().has_unresolved()
         {
-            self.state.read_lists_ahead(lists);
             let undecided = lists
                 .iter()
                 .filter(|list| !list.iter().any(|end| self.is_erased(end.pseudonym)));

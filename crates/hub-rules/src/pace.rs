@@ -86,6 +86,11 @@ impl Pace {
         self.portion_bytes.max(SMALL_BYTES / 2)
     }
 
+    /// About how fast the last versions travelled, or zero if none has shown that.
+    pub(super) fn line_bytes_a_ms(&self) -> usize {
+        self.portion_bytes / PORTION_MS as usize
+    }
+
     /// Whether an offer of `site` that an erasure waits for may be taken now.
     pub(super) fn has_turn(&self, site: SiteId) -> bool {
         !self.round.contains(&site)

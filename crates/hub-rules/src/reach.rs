@@ -59,11 +59,15 @@ impl Reach {
         self.elsewhere
     }
 
+    /// Whether a leader still waits for a fence that it has inherited.
+    pub(super) fn owes_fence(&self, now: Millis, state: &State) -> bool {
+        let (watermark, due_at) = self.inherited_fence;
+        state.fenced_watermark() < watermark && now < due_at
+    }
+
     /// Whether a leader gives way now.
     pub(super) fn gives_way(&mut self, now: Millis, state: &State) -> bool {
-        let (watermark, due_at) = self.inherited_fence;
-        let owes_fence = state.fenced_watermark() < watermark && now < due_at;
-        if now < self.term_ends_at || owes_fence {
+        if now < self.term_ends_at || self.owes_fence(now, state) {
             return false;
         }
         if self.short_ms() >= LONE_WAIT_MS << self.doublings {

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use tamsin_protocol::sealing::{Cover, CoverChange, Keyring, KeyringTree, SealedContribution};
 use tamsin_protocol::{
-    Budget, Digest, Layout, LogIndex, Manifest, MemberReport, Presence, ShardHead, SiteId, Slot,
-    SlotUpdate, VersionUpdate, encoded_bytes, version_name,
+    Budget, Digest, Layout, LogIndex, Manifest, MemberReport, Presence, ShardHead, ShelvedCover,
+    SiteId, Slot, SlotUpdate, VersionUpdate, encoded_bytes, version_name,
 };
 
 /// About what a version's provenance, and the head that it rests on, add to it.
@@ -64,6 +64,7 @@ impl Offer {
             is_whole: are_whole(&manifest.shards, manifest.slices)
                 && are_whole(&manifest.base, Layout::BASE.slices),
             sealed: Arc::new(Sealed {
+                shelved: ShelvedCover::of(&cover).map(|cover| (cover.digest(), cover.bytes())),
                 cover,
                 keyring,
                 outline,
@@ -132,6 +133,8 @@ impl Readers {
 /// All that is relayed of an offer along with a version.
 struct Sealed {
     cover: Cover,
+    /// Its digest and length on a shelf, if it fits there.
+    shelved: Option<(Digest, usize)>,
     keyring: Arc<KeyringTree>,
     outline: Arc<CoverOutline>,
 }
@@ -174,7 +177,10 @@ pub(super) struct Update {
     pub(super) keyrings: Vec<(SiteId, Arc<KeyringTree>)>,
     /// See [`ToSite::MemberReports`](tamsin_protocol::ToSite::MemberReports).
     pub(super) reports: Arc<[(SiteId, Option<MemberReport>)]>,
+    /// What the leader sends.
     pub(super) bytes: usize,
+    /// What the site must collect from the other hubs.
+    pub(super) listed_bytes: usize,
 }
 
 /// A version, with all that sites need to open it.
@@ -185,6 +191,8 @@ pub(super) struct Relay {
     contributions: BTreeMap<SiteId, Arc<Sealed>>,
     /// By the log index of the version that each starts from. Most sites need the same one.
     updates: BTreeMap<LogIndex, Arc<Update>>,
+    /// The same, with the covers listed.
+    listings: BTreeMap<LogIndex, Arc<Update>>,
 }
 
 impl Relay {
@@ -217,6 +225,7 @@ impl Relay {
                 .map(|(site, offer)| (site, Arc::clone(&offer.sealed)))
                 .collect(),
             updates: BTreeMap::new(),
+            listings: BTreeMap::new(),
         }
     }
 
@@ -248,6 +257,64 @@ impl Relay {
         let update = Arc::new(self.update(before, &BTreeSet::new()));
         self.updates.insert(before.log_index, Arc::clone(&update));
         update
+    }
+
+    /// The same, but it lists the covers that are mostly new, so that the site collects them.
+    pub(super) fn listing_since(&mut self, before: &Outline) -> Arc<Update> {
+        if let Some(listing) = self.listings.get(&before.log_index) {
+            return Arc::clone(listing);
+        }
+        let mut listing = self.update_since(before);
+        // A site takes in new keys at once, so it must not give up the version that they are for.
+        if listing.keyrings.is_empty() {
+            let is_mostly_new = |change: &_, _, bytes| 2 * encoded_bytes(change) >= bytes;
+            listing = Arc::new(self.list(&listing, is_mostly_new));
+        }
+        self.listings.insert(before.log_index, Arc::clone(&listing));
+        listing
+    }
+
+    /// The same, but it lists just the covers that the site has `collected` already.
+    pub(super) fn update_without(
+        &mut self,
+        before: &Outline,
+        collected: &BTreeSet<Digest>,
+    ) -> Arc<Update> {
+        let update = self.update_since(before);
+        Arc::new(Update {
+            listed_bytes: 0,
+            ..self.list(&update, |_, digest, _| collected.contains(&digest))
+        })
+    }
+
+    /// `is_listed` is given each change of a cover that fits on a shelf, with its digest and length there.
+    fn list(
+        &self,
+        update: &Update,
+        is_listed: impl Fn(&CoverChange, Digest, usize) -> bool,
+    ) -> Update {
+        let mut listed_bytes = 0;
+        let slots = update.version.slots.iter().map(|slot| match slot {
+            SlotUpdate::Changed(presence, change)
+                if let Some((digest, bytes)) = self.contributions[&presence.site].shelved
+                    && is_listed(change, digest, bytes) =>
+            {
+                listed_bytes += bytes;
+                SlotUpdate::Listed(*presence, digest)
+            }
+            other => other.clone(),
+        });
+        let version = VersionUpdate {
+            slots: slots.collect(),
+            ..update.version
+        };
+        Update {
+            bytes: update.bytes + encoded_bytes(&version) - encoded_bytes(&update.version),
+            listed_bytes,
+            version,
+            keyrings: update.keyrings.clone(),
+            reports: Arc::clone(&update.reports),
+        }
     }
 
     /// For a site that begins its session with the covers and keys whose fingerprints are `held`.
@@ -304,6 +371,7 @@ impl Relay {
         let report_bytes: usize = reports.iter().map(encoded_bytes).sum();
         Update {
             bytes: encoded_bytes(&version) + report_bytes + PROOF_BYTES,
+            listed_bytes: 0,
             reports,
             version,
             keyrings,

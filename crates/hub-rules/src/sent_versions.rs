@@ -13,6 +13,9 @@ use super::relay::{Outline, Relay, Update};
 pub(super) const UNDER_WAY_BYTES_MAX: usize = 16 << 10;
 /// Nor is it sent one while this many are on their way, however small they are.
 const UNDER_WAY_VERSIONS_MAX: usize = 4;
+/// A site cannot install a version if it hears of a later low watermark while it collects the covers.
+/// After this many such versions in a row, it is sent one that encloses them, which no head overtakes.
+const OVERTAKEN_MAX: usize = 2;
 
 #[derive(Default)]
 pub(super) struct SentVersions {
@@ -23,6 +26,15 @@ pub(super) struct SentVersions {
     under_way: VecDeque<(LogIndex, usize)>,
     /// The log index of the last that it has received.
     received: LogIndex,
+    /// When the oldest erasure was written that the next version is clean of, and the last was not.
+    pub(super) oldest_cleared_at: Option<tamsin_protocol::Millis>,
+    /// Whether the site has been asked to leave its covers with the other hubs.
+    pub(super) is_shelving: bool,
+    /// While the site collects the covers of the last version, the one before that.
+    before_listed: Option<Arc<Outline>>,
+    /// If it has given such a version up, the digests of the covers that it did collect.
+    collected: Option<BTreeSet<Digest>>,
+    overtaken: usize,
 }
 
 impl SentVersions {
@@ -33,22 +45,57 @@ impl SentVersions {
     }
 
     /// Returns the log indexes of the versions that the site has now received or skipped.
-    pub(super) fn note_received(&mut self, log_index: LogIndex) -> RangeInclusive<LogIndex> {
+    pub(super) fn note_received(
+        &mut self,
+        log_index: LogIndex,
+        watermark: LogIndex,
+    ) -> RangeInclusive<LogIndex> {
         let before = self.received;
         while let Some((sent, _)) = self.under_way.pop_front_if(|(sent, _)| *sent <= log_index) {
             self.received = sent;
         }
+        if self.under_way.is_empty() && self.before_listed.take().is_some() {
+            self.overtaken = usize::from(log_index < watermark) * (self.overtaken + 1);
+        }
         before + 1..=self.received
     }
 
+    /// The site has given up the version at `log_index`. Returns whether that one listed covers.
+    pub(super) fn note_missed(&mut self, log_index: LogIndex, collected: Vec<Digest>) -> bool {
+        let is_last = self.under_way.back().is_some_and(|it| it.0 == log_index);
+        let Some(before) = self.before_listed.take_if(|_| is_last) else {
+            return false;
+        };
+        self.under_way.pop_back();
+        (self.last, self.collected) = (Some(before), Some(collected.into_iter().collect()));
+        true
+    }
+
     /// What to send now, unless the site has been sent this version or its link has no room.
-    pub(super) fn next_update(&mut self, relay: &mut Relay) -> Option<Arc<Update>> {
+    /// `is_worth_listing` is given the bytes that the site would collect elsewhere.
+    pub(super) fn next_update(
+        &mut self,
+        relay: &mut Relay,
+        is_worth_listing: impl Fn(usize) -> bool,
+    ) -> Option<Arc<Update>> {
         let update = match &self.last {
             Some(last) if Arc::ptr_eq(last, &relay.outline) || !self.has_room() => return None,
+            Some(last) if let Some(collected) = self.collected.take() => {
+                relay.update_without(last, &collected)
+            }
+            Some(last) if self.is_shelving && self.overtaken < OVERTAKEN_MAX => {
+                Some(relay.listing_since(last))
+                    .filter(|listing| is_worth_listing(listing.listed_bytes))
+                    .unwrap_or_else(|| relay.update_since(last))
+            }
             Some(last) => relay.update_since(last),
             None => relay.first_update(&std::mem::take(&mut self.held)),
         };
-        self.last = Some(Arc::clone(&relay.outline));
+        let before = self.last.replace(Arc::clone(&relay.outline));
+        match update.listed_bytes {
+            0 => self.overtaken = 0,
+            _ => self.before_listed = before,
+        }
         self.under_way
             .push_back((update.version.log_index, update.bytes));
         Some(update)
@@ -56,6 +103,8 @@ impl SentVersions {
 
     fn has_room(&self) -> bool {
         let bytes = self.under_way.iter().map(|&(_, bytes)| bytes);
-        bytes.len() < UNDER_WAY_VERSIONS_MAX && bytes.sum::<usize>() < UNDER_WAY_BYTES_MAX
+        self.before_listed.is_none()
+            && bytes.len() < UNDER_WAY_VERSIONS_MAX
+            && bytes.sum::<usize>() < UNDER_WAY_BYTES_MAX
     }
 }

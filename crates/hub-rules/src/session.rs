@@ -1,6 +1,6 @@
 //! What the leader keeps for each site that is connected.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
 
 use tamsin_protocol::sealing::KeyringTree;
@@ -50,13 +50,15 @@ pub(super) struct Session {
     pub(super) questions: Questions,
     /// How many long lookups the leader had taken when it last took one of these.
     pub(super) lookup_turn: u64,
+    /// The ledger's length when an entry first had no room for its next bulk call.
+    pub(super) passed_over_at: Option<LogIndex>,
     /// What opens its next offers.
     pub(super) keyring: Option<Arc<KeyringTree>>,
     /// What goes with its next offer.
     pub(super) member_report: Option<MemberReport>,
     pub(super) versions: SentVersions,
     /// The patients of its attestations that are not in the ledger yet.
-    pub(super) attesting: BTreeSet<(Claim, Pseudonym)>,
+    pub(super) attesting: HashSet<(Claim, Pseudonym)>,
     /// The size of the last head sent; zero before the welcome.
     pub(super) told: LogIndex,
     /// The last [`ToSite::Awaiting`](tamsin_protocol::ToSite::Awaiting) sent.
@@ -93,10 +95,11 @@ impl Session {
             calls: Calls::default(),
             questions: Questions::default(),
             lookup_turn: 0,
+            passed_over_at: None,
             keyring: None,
             member_report: None,
             versions: SentVersions::default(),
-            attesting: BTreeSet::new(),
+            attesting: HashSet::new(),
             told: 0,
             told_awaited: Vec::new(),
             told_reprieves_ended: 0,
@@ -175,6 +178,11 @@ impl Calls {
             self.passed += 1;
         }
         None
+    }
+
+    /// The call that [`Self::pop`] would first ask about.
+    pub(super) fn peek(&self) -> Option<&Call> {
+        self.queue.get(self.passed).map(|(_, call, _)| call)
     }
 
     /// Gives the calls that were not ready another turn.

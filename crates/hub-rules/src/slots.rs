@@ -245,6 +245,11 @@ impl Slots {
         self.current.as_mut()
     }
 
+    /// How many hospitals a version goes to.
+    pub(super) fn reader_count(&self) -> usize {
+        self.readers.count()
+    }
+
     pub(super) fn hear(&mut self, now: Millis, site: SiteId) {
         self.progress(site).heard_at = now;
     }
@@ -601,6 +606,13 @@ impl Slots {
             .map(|attestation| Event::Attest { site, attestation })
     }
 
+    /// How many patients the attestations name that may be written now.
+    pub(super) fn attested_patients(&self) -> usize {
+        let released = self.sites.values().flat_map(|it| &it.released);
+        let purges = released.flat_map(|attestation| &attestation.purges);
+        purges.map(|purge| purge.pseudonyms.len()).sum()
+    }
+
     /// The version in service owes these erasures no more than their reprieves allow. From now on, only
     /// the timers of those reprieves hurry the holders.
     fn note_taken_in(&mut self, taken_in: &[(SiteId, LogIndex)]) {
@@ -608,6 +620,16 @@ impl Slots {
             let pending = &mut self.progress(site).pending;
             pending.retain(|erasure| erasure.log_index > through);
         }
+    }
+
+    /// When the oldest erasure was written that the newest publication is the first to be clean of.
+    /// Ask before [`Self::published`].
+    pub(super) fn oldest_cleared(&self, state: &State) -> Option<Millis> {
+        let cleared = state.members().filter_map(|(site, member)| {
+            let oldest = self.sites.get(&site)?.pending.front()?;
+            (oldest.log_index <= member.slot.clean_through).then_some(oldest.written_at)
+        });
+        cleared.min()
     }
 
     /// The publication is in the ledger. Returns how many bytes of it a site lacks that has the last.

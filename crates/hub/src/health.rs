@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use tamsin_hub_rules::Hub;
 use tamsin_ledger::Ledger;
 use tamsin_node::clock;
-use tamsin_protocol::LogIndex;
 use tamsin_protocol::overview::{Backlog, Keepers};
+use tamsin_protocol::{LogIndex, SiteId};
 
 use crate::freshness::Freshness;
 
@@ -41,6 +41,8 @@ pub struct Health {
     pub backlog: Backlog,
     /// The hospitals that keep copies of the ledger. Only a leader knows how they are doing.
     pub keepers: Option<Keepers>,
+    /// The hospitals that are not keeping up. Only a leader knows of any.
+    pub lagging_sites: Vec<SiteId>,
 }
 
 /// Where the driver posts its health. Anybody may ask for that, so asking costs the driver nothing.
@@ -66,6 +68,7 @@ impl Bulletin {
         ledger: &dyn Ledger,
         caught_up: bool,
         freshness: &Freshness,
+        lagging_sites: &[SiteId],
     ) {
         let (at, last) = (Instant::now(), self.posted().clone());
         let (backlog, recount_at) = match last {
@@ -91,6 +94,7 @@ impl Bulletin {
             log_index: rules.state().last_index(),
             backlog,
             keepers: rules.keepers(clock::now()),
+            lagging_sites: lagging_sites.to_vec(),
         };
         *self.posted() = Some(Posted {
             health,

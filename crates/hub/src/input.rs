@@ -2,6 +2,7 @@
 
 use ed25519_dalek::VerifyingKey;
 use tamsin_hub_rules::{Hub, LinkId};
+use tamsin_node::timeline::Described;
 use tamsin_protocol::{Call, CallId, Entry, LogIndex, Query, Reply, ToHub, ToSite};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
@@ -49,6 +50,16 @@ pub(crate) enum Input {
 }
 
 impl Input {
+    /// What the timeline calls the step that handles it.
+    pub(crate) fn kind(&self) -> String {
+        match self {
+            Self::Message(_, message, _) => message.kind(),
+            Self::Written => "apply".into(),
+            Self::Read { .. } => "follow".into(),
+            _ => "other".into(),
+        }
+    }
+
     /// Whether the rules only take note of it, so that it need not cause a step.
     ///
     /// A step looks at every hospital, and every hospital asks for a lease five times a second. Those

@@ -116,6 +116,16 @@ pub(crate) fn claim_in(write: &Write) -> Option<LogIndex> {
     }
 }
 
+/// The hub that `write` names, if it is a resignation.
+pub(crate) fn successor_in(write: &Write) -> Option<u8> {
+    match write {
+        Write::Append(_, entry) if let Some(Event::Resign { successor }) = entry.events.last() => {
+            *successor
+        }
+        _ => None,
+    }
+}
+
 /// What came before a write.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Before {

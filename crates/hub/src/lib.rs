@@ -19,6 +19,7 @@ mod prover;
 mod pulse;
 mod readers;
 mod samples;
+mod shelf;
 mod tally;
 
 use std::sync::Arc;
@@ -30,6 +31,7 @@ pub use error::Error;
 use health::Bulletin;
 pub use health::Health;
 use input::{INPUTS_MAX, Input};
+use shelf::SharedShelf;
 use tamsin_hub_rules as rules;
 use tamsin_node::HubConfig;
 use tamsin_node::link::Listener;
@@ -57,9 +59,15 @@ impl Hub {
             .map_err(|error| Error::Listen(config.listen, error))?;
         let (inputs, mut inbox) = mpsc::channel(INPUTS_MAX);
         let bulletin = Bulletin::default();
-        let mut driver = Driver::open(config, &inputs, &bulletin).await?;
+        let shelf = SharedShelf::default();
+        let mut driver = Driver::open(config, &inputs, &bulletin, &shelf).await?;
         let trust = Arc::new(config.trust.clone());
-        tokio::spawn(links::accept_all(listener, trust, inputs.clone()));
+        tokio::spawn(links::accept_all(
+            listener,
+            trust,
+            inputs.clone(),
+            shelf.clone(),
+        ));
 
         let (config, hub) = (
             config.clone(),
@@ -76,7 +84,7 @@ impl Hub {
                     }
                     error => return error,
                 }
-                driver = match Driver::open(&config, &inputs, &bulletin).await {
+                driver = match Driver::open(&config, &inputs, &bulletin, &shelf).await {
                     Ok(driver) => driver,
                     Err(error) => return error,
                 };

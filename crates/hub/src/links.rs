@@ -8,16 +8,17 @@ use std::time::{Duration, Instant};
 
 use ed25519_dalek::VerifyingKey;
 use tamsin_hub_rules as rules;
-use tamsin_hub_rules::LinkId;
-use tamsin_node::Trust;
+use tamsin_hub_rules::{LinkId, Shelf};
 use tamsin_node::crowd::{Crowd, Place};
 use tamsin_node::link::{FrameReader, FrameWriter, Listener};
 use tamsin_node::wire::{self, Inbox};
-use tamsin_protocol::{SiteId, ToHub, encoded_bytes};
+use tamsin_node::{Trust, clock};
+use tamsin_protocol::{SiteId, ToHub, ToSite, encoded_bytes};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::timeout;
 
 use crate::input::{Input, inspect};
+use crate::shelf::SharedShelf;
 
 /// Anybody can make a key and dial, so those that the ledger does not know get little room and
 /// little time.
@@ -34,6 +35,8 @@ const MESSAGE_BYTES_MIN: usize = WINDOW_BYTES / 256;
 /// What a site sends may go into an entry, and one that the ledger refuses would stop the hub for
 /// everyone.
 const ENVELOPE_BYTES_MAX: usize = tamsin_ledger::ENTRY_BYTES_MAX / 2;
+/// A site that asks for covers while more messages than this wait for its link is cut off.
+const UNSENT_ANSWERS_MAX: usize = 8;
 /// A site's pings wait behind its long messages, so the driver is told this often that one is
 /// arriving.
 const PROGRESS_EVERY: Duration = Duration::from_millis(100);
@@ -44,6 +47,7 @@ struct Link {
     trust: Arc<Trust>,
     inputs: mpsc::Sender<Input>,
     window: Arc<Semaphore>,
+    shelf: SharedShelf,
 }
 
 /// Room for links: each site's own, and one that all strangers share.
@@ -69,6 +73,7 @@ pub(crate) async fn accept_all(
     mut listener: Listener,
     trust: Arc<Trust>,
     inputs: mpsc::Sender<Input>,
+    shelf: SharedShelf,
 ) {
     let places = Arc::new(Places::default());
     for id in 0.. {
@@ -79,6 +84,7 @@ pub(crate) async fn accept_all(
             trust: Arc::clone(&trust),
             inputs: inputs.clone(),
             window: Arc::new(Semaphore::new(WINDOW_BYTES)),
+            shelf: shelf.clone(),
         };
         tokio::spawn(link.serve(reader, writer, Arc::clone(&places)));
     }
@@ -93,11 +99,13 @@ impl Link {
         };
 
         let (outbox, queue) = mpsc::channel(wire::OUTBOX_MESSAGES);
+        // The driver closes the link by dropping the outbox, so this must not keep it open.
+        let answers = outbox.downgrade();
         let connected = Input::Connected(self.id, Box::new(key), outbox);
         _ = self.inputs.send(connected).await;
         let receiving = async {
             match site {
-                Some(site) => self.receive_all(site, reader).await,
+                Some(site) => self.receive_all(site, reader, answers).await,
                 None => timeout(STRANGER_STAY, self.receive_one(reader)).await?,
             }
         };
@@ -154,7 +162,29 @@ impl Link {
         room.await.map_err(io::Error::other)
     }
 
-    async fn receive_all(&self, site: SiteId, reader: FrameReader) -> io::Result<()> {
+    fn use_shelf(
+        &self,
+        site: SiteId,
+        message: ToHub,
+        answers: &mpsc::WeakSender<ToSite>,
+    ) -> io::Result<()> {
+        let Some(answer) = self.shelf.lock().receive(clock::now(), site, message) else {
+            return Ok(());
+        };
+        let outbox = answers.upgrade().ok_or(io::ErrorKind::BrokenPipe)?;
+        // An honest site reads each answer before it asks again, and asks no hub that it knows to lead.
+        if outbox.max_capacity() - outbox.capacity() > UNSENT_ANSWERS_MAX {
+            return Err(io::Error::other("a site asks for covers and does not read"));
+        }
+        outbox.try_send(answer).map_err(io::Error::other)
+    }
+
+    async fn receive_all(
+        &self,
+        site: SiteId,
+        reader: FrameReader,
+        answers: mpsc::WeakSender<ToSite>,
+    ) -> io::Result<()> {
         let mut inbox = Inbox::within(reader, ENVELOPE_BYTES_MAX);
         loop {
             let mut told_at = None;
@@ -171,6 +201,10 @@ impl Link {
                     io::ErrorKind::InvalidData,
                     "a message is not authentic",
                 ));
+            }
+            if Shelf::takes(&message) {
+                self.use_shelf(site, message, &answers)?;
+                continue;
             }
             let room = self.room_for(&message).await?;
             let input = Input::Message(self.id, Box::new(message), room);

@@ -13,6 +13,7 @@ mod error;
 pub mod features;
 #[cfg(test)]
 mod fixtures;
+mod hashing;
 mod learner;
 pub mod metrics;
 mod mlp;
@@ -20,6 +21,7 @@ mod registry;
 pub mod ridge;
 mod run;
 mod stop;
+mod trace;
 mod trees;
 mod vectors;
 pub mod worth;
@@ -34,3 +36,4 @@ pub use registry::{
 };
 pub use run::{Run, Summation};
 pub use stop::Stop;
+pub use trace::Trace;

@@ -33,7 +33,7 @@ const ENTRIES: &[Entry] = &[
     Entry {
         name: "mlp",
         settings: mlp::DEFAULT_SETTINGS,
-        // Smaller shards miss patterns; see journal/a-weight-that-members-earn.md.
+        // Smaller shards miss patterns; see journal/decisions/a-weight-that-members-earn.md.
         layout: Layout {
             shards: 1,
             slices: 1,
@@ -43,7 +43,7 @@ const ENTRIES: &[Entry] = &[
     Entry {
         name: "trees",
         settings: trees::DEFAULT_SETTINGS,
-        // See journal/trees-from-counted-bits.md.
+        // See journal/decisions/trees-from-counted-bits.md.
         layout: Layout {
             shards: 1,
             slices: 1,

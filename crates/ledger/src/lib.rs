@@ -60,6 +60,26 @@ pub struct Page {
     pub heartbeat: u64,
 }
 
+/// What each hub's own disk and line would add to a write, if it led.
+#[derive(Clone, Debug)]
+pub struct Delays {
+    /// The time of a sync at this hub, and of a round trip to a quorum of the hubs.
+    pub own_ms: u64,
+    /// The other hubs that vote, and are willing to lead.
+    pub others: Vec<OtherHub>,
+}
+
+/// What another hub has last reported.
+#[derive(Clone, Copy, Debug)]
+pub struct OtherHub {
+    /// Its number.
+    pub hub: u8,
+    /// Its [`Delays::own_ms`], and its waits for a processor on top.
+    pub delay_ms: u64,
+    /// See [`Ledger::report_sites_linked`].
+    pub sites_linked: u32,
+}
+
 /// An append-only log with one order for all hubs.
 #[async_trait]
 pub trait Ledger: Send + Sync {
@@ -107,6 +127,16 @@ pub trait Ledger: Send + Sync {
     /// Prepares for this hub to stop, so that etcd needs no election afterwards. Returns the number
     /// of the hub that should lead next, if another is fit to. Call it with no write in flight.
     async fn hand_over(&self) -> Option<u8> {
+        None
+    }
+
+    /// Passes etcd's lead to the member of hub number `successor`, if this hub's member has it. Call it
+    /// with no write in flight.
+    async fn give_way_to(&self, _successor: u8) {}
+
+    /// The hubs' delays, once this one has measured its own. While it `is_resting`, it tells the others
+    /// none, so that they do not hand over to it.
+    fn compare_delays(&self, _is_resting: bool) -> Option<Delays> {
         None
     }
 

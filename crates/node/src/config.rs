@@ -5,10 +5,9 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::available_parallelism;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use ed25519_dalek::{SigningKey, VerifyingKey};
-use rustls::ServerConfig;
 use sha2::{Digest as _, Sha256};
 use tamsin_ledger::{Backend, WitnessFile};
 use tamsin_protocol::{Keep, Layout, ModelSpec, ReceiptKey, SiteId, TrainingPlan};
@@ -16,11 +15,13 @@ use tamsin_protocol::{Keep, Layout, ModelSpec, ReceiptKey, SiteId, TrainingPlan}
 use crate::access::Gate;
 use crate::checksums::Checksums;
 use crate::error::require_match;
-use crate::settings::{self, Approval, Oidc, Webhook};
+use crate::settings::{self, Approval, CdsClient, Oidc, Webhook};
 use crate::{Error, PseudonymKey, Terms, Trust, files, keys, mounts, owner, tls};
 
 /// Training shares the machine with predictions, so by default it takes only this many cores.
 const DEFAULT_MAX_THREADS: usize = 4;
+/// The threshold at which docs/model-card.md judges the default learner.
+const DEFAULT_ALERT_THRESHOLD: f64 = 0.03;
 
 /// What a folder says its node is.
 #[allow(clippy::large_enum_variant, reason = "a process reads one")]
@@ -136,6 +137,8 @@ pub struct SiteConfig {
     pub lease: Duration,
     /// It refuses predictions when a smaller share of the base, or of the members, is serving.
     pub min_serving_share: Option<f64>,
+    /// The [alert threshold](Self::alert_threshold), if the hospital has chosen one.
+    pub chosen_alert_threshold: Option<f64>,
     /// Up to this width, it looks for records that earlier releases stored under an id that was filled
     /// with spaces. With 0 it looks for no spelling of an id but the one that it is given.
     pub padded_id_width: u8,
@@ -154,11 +157,13 @@ pub struct SiteConfig {
     /// Where clients find it.
     pub url: String,
     /// For its clients.
-    pub tls: Arc<ServerConfig>,
+    pub tls: tls::ServerTls,
     /// Says who bears an access token.
     pub access: Arc<Gate>,
     /// Where people sign in to its console, if not only with access tokens.
     pub oidc: Option<Oidc>,
+    /// The EHRs whose signed CDS Hooks calls it takes.
+    pub cds_clients: Vec<CdsClient>,
     /// Where it reports erasures, if anywhere.
     pub webhook: Option<Webhook>,
     /// When an erasure needs a second person, if ever.
@@ -192,6 +197,12 @@ impl SiteConfig {
         Ok(read_site_settings(&self.folder, &self.trust)?
             .training
             .layout)
+    }
+
+    /// The risk at and above which the hospital alerts.
+    pub fn alert_threshold(&self) -> f64 {
+        self.chosen_alert_threshold
+            .unwrap_or(DEFAULT_ALERT_THRESHOLD)
     }
 
     /// The PEM file of the authority that this site's clients trust.
@@ -254,6 +265,7 @@ impl SiteConfig {
             unique_encounter_ids: settings.unique_encounter_ids,
             lease: settings.lease,
             min_serving_share: settings.min_serving_share,
+            chosen_alert_threshold: settings.alert_threshold,
             padded_id_width: settings.padded_id_width,
             rewritten_ids: settings.rewritten_ids,
             contribute: settings.contribute.unwrap_or(true),
@@ -270,6 +282,7 @@ impl SiteConfig {
             signing_key,
             hubs: settings.hubs,
             oidc: settings.oidc,
+            cds_clients: settings.cds_clients,
             webhook: settings.webhook,
             approval: settings.approval,
             folder,
@@ -309,6 +322,9 @@ pub struct HubConfig {
     pub allowance: tamsin_protocol::Allowance,
     /// What the operator has chosen about losses of the ledger.
     pub precautions: tamsin_protocol::Precautions,
+    /// From how many bytes, to all sites together, the other hubs carry a version's covers, if the
+    /// operator has chosen that.
+    pub list_covers_from_bytes: Option<usize>,
     /// What the federation learns until the ledger says otherwise.
     pub plan: TrainingPlan,
     /// Where it keeps the ledger.
@@ -316,10 +332,20 @@ pub struct HubConfig {
     /// Where it serves metrics and health, over HTTPS.
     pub https_listen: SocketAddr,
     /// For those routes.
-    pub tls: Arc<ServerConfig>,
+    pub tls: tls::ServerTls,
 }
 
 impl HubConfig {
+    /// When the certificate that it shows to etcd expires, if it has one.
+    pub fn etcd_certificate_expires_at(&self) -> Option<SystemTime> {
+        let files = match &self.ledger.backend {
+            Backend::Embedded => return None,
+            Backend::Member(member) => &member.tls,
+            Backend::External(external) => external.tls.as_ref()?,
+        };
+        Some(tls::expiry::of_file(&files.certificate))
+    }
+
     /// Like [`SiteConfig::claim_data`].
     pub fn claim_data(&self) -> Result<(), Error> {
         let folder = self.data_dir.parent().unwrap_or(&self.data_dir);
@@ -405,6 +431,7 @@ impl HubConfig {
                 fail_together: settings.fail_together,
                 may_have_run_before: true,
             },
+            list_covers_from_bytes: (settings.list_covers_from_kib).map(|kib| (kib as usize) << 10),
             plan,
             https_listen: settings.https.listen,
             tls: tls::server_config(&folder, &name, &settings.https)?,

@@ -24,7 +24,7 @@ const PORTS_PER_NODE: u16 = 4;
 
 /// It is long enough that predictions outlast an outage of 20 s, and short enough that an erasure is
 /// fenced within a client's longest wait of 30 s while a site is cut off.
-/// `journal/how-long-a-lease.md` measures both.
+/// `journal/decisions/how-long-a-lease.md` measures both.
 pub const LEASE_DEFAULT: Duration = Duration::from_secs(27);
 
 /// The federation that [`init`] is to found.

@@ -73,6 +73,22 @@ pub struct Webhook {
     pub at_risk_after: Duration,
 }
 
+/// An EHR that signs its own CDS Hooks calls. Paths are relative to the site's folder.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CdsClient {
+    /// The EHR, exactly as the `iss` of its JWTs names it.
+    pub issuer: String,
+    /// The URL or the file of its public keys, as a JWK Set.
+    pub keys: String,
+    /// The PEM file of the authorities that may certify that URL; by default the system's.
+    pub ca: Option<PathBuf>,
+    /// The `tenant` that its JWTs must name, if several hospitals share the issuer.
+    pub tenant: Option<String>,
+    /// Where it finds this site, if not where `[https]` says.
+    pub site_url: Option<String>,
+}
+
 /// How much one person may erase at a site before a second must approve.
 #[derive(Clone, Copy, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -95,8 +111,9 @@ pub struct Site {
     pub lease: Duration,
     // Without it a site refuses while the members that it lacks may be worth over a point of AUROC. A
     // strong, slow model is then refused for most of an ordinary day. Set it to 0 to answer all the same.
-    // See journal/what-members-are-worth.md.
+    // See journal/decisions/what-members-are-worth.md.
     pub min_serving_share: Option<f64>,
+    pub alert_threshold: Option<f64>,
     #[serde(default = "default_padded_id_width")]
     pub padded_id_width: u8,
     #[serde(default = "default_rewritten_ids")]
@@ -107,38 +124,43 @@ pub struct Site {
     pub emptied_predecessors: Vec<String>,
     // Off by default. With it, a stay that its source has moved to another patient cannot be stored
     // twice and outlive an erasure. It is off because a table may number each patient's stays from 1.
-    // Turn it on if the hospital's visit numbers are unique. See journal/unique-encounter-ids.md.
+    // Turn it on if the hospital's visit numbers are unique. See journal/decisions/unique-encounter-ids.md.
     #[serde(default)]
     pub unique_encounter_ids: bool,
     // Withholding, with `false`, is off by default. It keeps a small hospital's patients from the
     // other hospitals, which can otherwise pick out an erased stay 91% of the time at 2,000 stays.
     // It is off because 40 small hospitals that all withheld would be 8.5 points of AUROC worse.
     // Withhold if the status says that this hospital is too small to hide its patients, and that is
-    // not acceptable. See journal/members-in-place-of-sums.md.
+    // not acceptable. See journal/decisions/members-in-place-of-sums.md.
     pub contribute: Option<bool>,
     // Off by default. With a mirror, confirmed records outlive the loss or rot of one disk, and the
     // audit trail stays out of the ledger. Neither that gain nor the time that it adds to a load
     // was measured. It is off because it needs a second disk, which only the operator can name.
     // Turn it on wherever there is one, and above all if the records could not be sent again. See
-    // journal/loss-by-content.md and journal/lone_disk_takes_the_trail.md.
+    // journal/decisions/loss-by-content.md and journal/bugs/lone_disk_takes_the_trail.md.
     pub mirror: Option<PathBuf>,
     pub training: Training,
     pub https: Https,
     // Off by default. It tells another system of each erasure that is complete or at risk, so that
     // nobody has to poll; that gain was not measured. It is off because it needs a receiver and a
     // secret. Turn it on if the privacy office tracks requests elsewhere. See
-    // journal/console-and-webhooks.md.
+    // journal/decisions/console-and-webhooks.md.
     pub webhook: Option<Webhook>,
     // Off by default. It keeps one slip or one stolen credential from erasing many patients for
     // good; that gain was not measured. It is off because requests above the limit wait for a
     // second person, whom a hospital may not have. Turn it on once two people may erase here. See
-    // journal/the-audit-trail.md.
+    // journal/decisions/the-audit-trail.md.
     pub approval: Option<Approval>,
     // Off by default. People sign in with their hospital accounts, so that access ends with the
     // account and nobody pastes a token; that gain was not measured. It is off because the site
     // must first be registered with a provider. Turn it on wherever people use the console. See
-    // journal/signing-in.md.
+    // journal/decisions/signing-in.md.
     pub oidc: Option<Oidc>,
+    // Empty by default. An EHR that is listed needs no token of the site's, which many cannot send;
+    // that gain was not measured. It is empty because only the operator can say which EHR to trust.
+    // List yours if it signs its CDS Hooks calls. See journal/decisions/an-ehr-signs-its-calls.md.
+    #[serde(default)]
+    pub cds_clients: Vec<CdsClient>,
 }
 
 #[derive(Deserialize)]
@@ -159,7 +181,7 @@ pub struct Https {
     // Off by default. Clients that trust the hospital's authority then need no further root; that
     // gain was not measured. It is off because somebody must renew such a certificate, whereas a
     // node renews its own. Turn it on if the federation's root cannot be installed in browsers or
-    // in the EHR. See journal/keys-and-tls.md.
+    // in the EHR. See journal/decisions/keys-and-tls.md.
     pub own_certificate: Option<OwnCertificate>,
 }
 
@@ -186,11 +208,15 @@ pub struct Hub {
     // not measured: the check of the promises never ran with it. It is off because one dead
     // hospital would stop all predictions whenever the hubs restart. Turn it on if a hub's /dev/shm
     // might be restored together with its disk. See
-    // journal/rollback_in_place_serves_fenced_patient.md.
+    // journal/bugs/rollback_in_place_serves_fenced_patient.md.
     #[serde(default)]
     pub wait_for_all_sites: bool,
     #[serde(default, deserialize_with = "groups_of_sites")]
     pub fail_together: Vec<Vec<tamsin_protocol::SiteId>>,
+    // Unset by default, so that the leader goes by the speed of its line. At 0 the other hubs carry every
+    // base, which relieves the leader's line most, but adds a round trip to each single erasure. Set it
+    // if that line is metered or shared. See journal/decisions/the-round-of-bases.md.
+    pub list_covers_from_kib: Option<u32>,
     pub founding: Founding,
     pub ledger: Backend,
     pub https: Https,
@@ -259,6 +285,11 @@ impl Site {
             self.min_serving_share
                 .is_none_or(|share| (0.0..=1.0).contains(&share)),
             "min_serving_share must be from 0 to 1",
+        )?;
+        require(
+            self.alert_threshold
+                .is_none_or(|risk| 0.0 < risk && risk < 1.0),
+            "alert_threshold must be above 0 and below 1; write 5% as 0.05",
         )?;
         if let Some(oidc) = &self.oidc {
             check_duration("session_lifetime", oidc.session_lifetime, SESSION_LIFETIMES)?;

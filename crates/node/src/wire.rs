@@ -19,6 +19,7 @@ use tamsin_protocol::packing::unpack;
 use tokio::time::{Instant, timeout};
 
 use crate::link::FrameReader;
+use crate::timeline;
 pub use message::{Message, Overtaking};
 pub use sending::send_all;
 
@@ -126,7 +127,8 @@ impl Inbox {
                     self.open(&plain.ok_or_else(malformed)?)
                 }
                 plain => self.open(plain),
-            },
+            }
+            .inspect(|message| timeline::message("received", message, envelope.len())),
             Envelope::Overtaking(envelope) => {
                 let message: M = self.open(&envelope)?;
                 match message.overtaking() {

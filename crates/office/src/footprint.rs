@@ -24,6 +24,7 @@ impl Weight {
             | Action::SignedOut
             | Action::Refused
             | Action::CertificateIssued
+            | Action::LetterIssued
             | Action::RequestOpened
             | Action::RequestUnconfirmed
             | Action::PatientsErased

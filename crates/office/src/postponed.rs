@@ -29,6 +29,7 @@ impl Postponed {
             | Action::Previewed
             | Action::LookedUp
             | Action::CertificateIssued
+            | Action::LetterIssued
             | Action::Exported
             | Action::StaysReplaced
             | Action::RequestsSearched

@@ -178,8 +178,11 @@ impl Taken {
 
     fn attribute(&mut self, ids: &[Pseudonym], number: Number) {
         let (request, mut repeats) = (self.row(number), HashMap::new());
-        for id in in_file_order(ids.iter().copied()) {
-            let mut numbers = self.numbers_of(id);
+        let mut ids = Vec::from_iter(in_file_order(ids.iter().copied()));
+        ids.dedup();
+        // All are read before any is written, or the later ones would search the files of the earlier ones.
+        let earlier = Vec::from_iter(ids.iter().map(|&id| self.numbers_of(id)));
+        for (id, mut numbers) in ids.into_iter().zip(earlier) {
             let is_repeated = |&earlier: &Number| {
                 *repeats.entry(earlier).or_insert_with(|| {
                     let earlier = self.row(earlier);

@@ -16,7 +16,8 @@ use crate::{
     Endorsement, ErasureOrder, Fetch, Incarnation, LinkChange, LinkRefusal, Linked, LogIndex,
     MemberReport, Millis, OmittedBuckets, Page, Piece, Provenance, Pseudonym, Query, Quota,
     Receipt, Reprieve, RosterSignature, RosterStatus, RosterSummary, Seal, SealedCopies,
-    SignedConfiguration, SignedHead, SiteId, StatusList, StaysDigest, Unexplained, VersionUpdate,
+    ShelvedCover, SignedConfiguration, SignedHead, SiteId, StatusList, StaysDigest, Unexplained,
+    VersionUpdate, WantedCovers,
 };
 
 /// Matches a reply to its call.
@@ -86,6 +87,19 @@ pub enum ToHub {
     MemberReport(MemberReport),
     /// The site's [standing](Hello::trail) has changed.
     Trail(TrailStanding),
+    /// To a hub that does not lead, the cover of an [`Self::Offer`], for other sites to collect.
+    Shelve {
+        applied: LogIndex,
+        cover: ShelvedCover,
+    },
+    /// Asks such a hub for covers that a version has listed.
+    Collect(WantedCovers),
+    /// In place of [`Self::Received`]: the site has given up the version at this log index, since it could
+    /// collect only the covers with these digests.
+    Missed {
+        log_index: LogIndex,
+        collected: Vec<Digest>,
+    },
 }
 
 impl ToHub {
@@ -119,6 +133,7 @@ impl ToHub {
             }
             Self::Unexplained(_) | Self::ExpectsStays(_) | Self::MemberReport(_) => true,
             Self::Trail(_) => true,
+            Self::Shelve { .. } | Self::Collect(_) | Self::Missed { .. } => true,
             Self::Holds(_) | Self::Received(_) | Self::Fetch(_) | Self::Pieces(_) => true,
             Self::Ping | Self::Ask { .. } | Self::Renew { .. } | Self::Keys(_) | Self::Call(..) => {
                 true
@@ -426,7 +441,7 @@ pub enum ToSite {
     /// Other hospitals' sender keys, as far as the next version needs new ones. A hospital that
     /// has yet to hear of this one has made no copy for it.
     Keys(Vec<(SiteId, Option<KeyCopy>)>),
-    /// The newest version, which the site answers with [`ToHub::Received`].
+    /// The newest version, which the site answers with [`ToHub::Received`] once it has all the covers.
     Version {
         version: VersionUpdate,
         provenance: Box<Provenance>,
@@ -482,6 +497,13 @@ pub enum ToSite {
     /// In place of a welcome: the ledger is halted, and no member's operator has consented to its
     /// recovery.
     AwaitingConsent,
+    /// The [`Self::Version`] that follows is clean of further erasures. So much is left of the
+    /// [handover](crate::handover) of the oldest.
+    Handover { left_ms: Millis },
+    /// For the rest of the session, the site is to [shelve](ToHub::Shelve) its covers.
+    UseShelves,
+    /// Answers [`ToHub::Collect`] with as many as the hub has.
+    Covers(Vec<ShelvedCover>),
 }
 
 impl ToSite {

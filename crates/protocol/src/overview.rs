@@ -68,6 +68,8 @@ pub struct Standing {
     pub unheard: bool,
     /// Whether a quota holds it back.
     pub over_quota: bool,
+    /// Whether it is heard but is not keeping up, and so gets no leases or only brief ones.
+    pub lagging: bool,
 }
 
 /// The erasures that completed in one period.

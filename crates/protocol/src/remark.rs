@@ -93,12 +93,22 @@ pub enum Remark {
     /// The word at `position` was said at `time_ms`, since 1970, and a fast clock had left the positions
     /// ahead of that. This is of the third vocabulary.
     Dated { position: Position, time_ms: u64 },
-    /// One end is erased, and a hospital has enrolled the other. The pair is a draft even if a ledger that has
-    /// lost entries lacks that hospital's roster. This is of the third vocabulary.
+    /// As [`Self::EnrolledEnd`], of either end. No leader makes it any more.
     Enrolled,
+    /// A hospital has enrolled this end, and the other is erased. The pair is a draft even if a ledger that has
+    /// lost entries lacks that hospital's roster. Such a ledger may lack the erasure too, and then erase this
+    /// end, so the remark must say which it is. This is of the third vocabulary.
+    EnrolledEnd { is_lesser: bool },
 }
 
 impl Remark {
+    /// The remark that a hospital has enrolled `end`, on its pair with the `erased` identifier.
+    pub fn enrolled(end: Pseudonym, erased: Pseudonym) -> Self {
+        Self::EnrolledEnd {
+            is_lesser: end < erased,
+        }
+    }
+
     /// Ahead of every other in their order.
     pub const LEAST: Self = Self::Repeated {
         list: [0; 4],

@@ -134,7 +134,7 @@ impl RosterSignature {
 
 /// How much a holder attests. The second claim includes the first, so a holder that can make both
 /// at once signs only the second.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Claim {
     /// No file owes anything to the patients, and none will again.
     Purged,

@@ -34,6 +34,8 @@ pub enum SlotUpdate {
     Kept(Presence),
     /// The contribution has this cover.
     Changed(Presence, CoverChange),
+    /// The contribution has the [shelved cover](crate::ShelvedCover) with this digest.
+    Listed(Presence, Digest),
 }
 
 impl Provenance {

@@ -11,6 +11,7 @@ use tamsin_protocol::{
 };
 use tamsin_transparency::Hash;
 
+use super::collecting::Shelves;
 use super::exchange::Exchange;
 use super::holdings::Holdings;
 use super::interface::{ClientRequest, Disk, Outcome, Output, Settings, Trouble, Verdict};
@@ -50,6 +51,7 @@ pub(super) struct Core {
     pub(super) serving: Serving,
     pub(super) exchange: Exchange,
     pub(super) versions: Versions,
+    pub(super) shelves: Shelves,
     pub(super) reprieves_heard: super::reprieves::FirstHeard,
     pub(super) requests: BTreeMap<CallId, Pending>,
     pub(super) last_call: CallId,
@@ -60,6 +62,8 @@ pub(super) struct Core {
     pub(super) recovery: Option<Vec<SiteId>>,
     /// Patients whom the ledger would not put back on the roster, because they are erased.
     pub(super) erased_strays: BTreeSet<Pseudonym>,
+    /// The epoch of the last session, if that ended because the leader refused such strays.
+    pub(super) strays_refused_in: Option<u32>,
     /// See [`Hello::has_unnoted_records`](tamsin_protocol::Hello). Nothing, until the disk has been looked at.
     pub(super) has_unnoted_records: Option<bool>,
     /// Whether the disk that the process started with has been purged of everyone erased since.

@@ -1,12 +1,13 @@
 //! A site's roster as the ledger has it, set against what its disk has.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use tamsin_protocol::{
     Claim, Holding, Listing, Pseudonym, RosterDigests, RosterStatus, RosterSummary, Seal, SiteId,
 };
 use tamsin_tables::{Scratch, Set};
-use tamsin_transparency::{Hash, Roster};
+use tamsin_transparency::{Growth, Hash, Roster};
 
 use super::expected::{Confirmations, Standing};
 use super::interface::Disk;
@@ -280,13 +281,9 @@ impl Holdings {
         self.roster.root()
     }
 
-    pub(super) fn root_with(&self, pseudonyms: &[Pseudonym]) -> Hash {
-        self.roster.root_with(
-            &pseudonyms
-                .iter()
-                .map(|pseudonym| pseudonym.0)
-                .collect::<Vec<_>>(),
-        )
+    pub(super) fn growth(&self, pseudonyms: &[Pseudonym]) -> Arc<Growth> {
+        let added = Vec::from_iter(pseudonyms.iter().map(|pseudonym| pseudonym.0));
+        self.roster.growth(&added)
     }
 
     /// Adds patients whom the roster lacks.

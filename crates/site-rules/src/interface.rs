@@ -131,6 +131,8 @@ pub enum Output {
     Send(ToHub),
     /// Closes that link.
     Hangup,
+    /// Sends a message to the hub of this number, which does not lead.
+    SendTo(u8, ToHub),
     /// Ends a client request.
     Finish(CallId, Outcome),
     /// Saves the head and adds to the saved notes. Once that is durable, ends the client request,
@@ -174,6 +176,8 @@ pub enum Output {
     Erase {
         batch: u64,
         pseudonyms: Vec<Pseudonym>,
+        /// For so long the answer may wait for retrained members, in a [handover](tamsin_protocol::handover).
+        handover_ms: Millis,
     },
     /// Reads these patients' frames, and sets their rows against what was confirmed.
     /// [`Site::compared`] hears the result, even if the link has changed.
@@ -196,6 +200,8 @@ pub enum Output {
         members: Members,
         watermark: LogIndex,
         until: Millis,
+        /// Until then a version before `watermark` may go on serving, if this one lacks too many members.
+        handover_until: Millis,
     },
     /// Extends the lease of every installed version from `watermark` on.
     Extend { watermark: LogIndex, until: Millis },

@@ -6,10 +6,12 @@
 //! backup are therefore one and the same case.
 
 mod checking;
+mod collecting;
 mod core;
 mod exchange;
 mod expected;
 mod expected_roster;
+mod handovers;
 mod holdings;
 mod interface;
 mod leaving;
@@ -33,7 +35,8 @@ use tamsin_protocol::systems::Declarations;
 use tamsin_protocol::trail_check::TrailStanding;
 use tamsin_protocol::{
     Bookmark, CallId, Contribution, Digest, Hello, Holding, LogIndex, Millis, Pseudonym, Purge,
-    Quota, RosterStatus, SignedHead, SiteId, ToHub, ToSite, TrainingPlans, Unexplained, Welcome,
+    Quota, RosterStatus, ShelvedCover, SignedHead, SiteId, ToHub, ToSite, TrainingPlans,
+    Unexplained, Welcome,
 };
 
 use self::core::Core;
@@ -105,6 +108,7 @@ impl Site {
             serving: Serving::default(),
             exchange: Exchange::default(),
             versions: Versions::default(),
+            shelves: Default::default(),
             reprieves_heard: Default::default(),
             requests: BTreeMap::new(),
             last_call: 0,
@@ -112,6 +116,7 @@ impl Site {
             set_aside: BTreeSet::new(),
             recovery: None,
             erased_strays: BTreeSet::new(),
+            strays_refused_in: None,
             has_unnoted_records: None,
             caught_up: false,
             has_purged: false,
@@ -203,6 +208,29 @@ impl Site {
     /// next session.
     pub fn disconnected(&mut self) {
         self.link = Link::Down;
+    }
+
+    /// The site has a new link to this hub, which has not said that it leads.
+    pub fn linked(&mut self, hub: u8) {
+        self.core.shelves.link(hub);
+    }
+
+    /// That link has broken, or the hub has greeted on it.
+    pub fn unlinked(&mut self, hub: u8) {
+        self.core.shelves.unlink(hub);
+    }
+
+    /// More of a long message has arrived on that link.
+    pub fn covers_arriving(&mut self, now: Millis, hub: u8) {
+        self.core.shelves.hear(now, hub);
+    }
+
+    /// This hub has sent [`ToSite::Covers`], whether or not it leads by now.
+    pub fn receive_covers(&mut self, hub: u8, covers: Vec<ShelvedCover>) {
+        self.core.shelves.note_answer(hub);
+        if let Link::Open(session) = &mut self.link {
+            session.collecting.receive(covers);
+        }
     }
 
     /// A message has arrived from the hub that last greeted, and any head in it is signed by a hub.
@@ -637,7 +665,10 @@ impl Core {
         self.quotas_used_up.clone_from(&welcome.quotas_used_up);
         self.review_unwritten(&welcome, &known);
         let history = History::open(self, &welcome, &known)?;
-        if !welcome.vouched && (welcome.halted || !history.is_consistent()) {
+        // A removed hospital takes a recovered history up only once it has vouched, which needs these notes.
+        let was_just_refused = self.strays_refused_in.take() == Some(welcome.head.head.epoch);
+        let is_same_history = history.is_consistent() || self.is_removed() && was_just_refused;
+        if !welcome.vouched && (welcome.halted || !is_same_history) {
             // Another history may take them back.
             self.erased_strays.clear();
         }

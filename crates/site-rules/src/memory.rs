@@ -113,17 +113,18 @@ impl Memory {
 
     /// Returns whether `list` is news.
     pub(super) fn take_in_list(&mut self, list: &ListReceipt) -> bool {
-        let is_new = self.lacks_part_of(list);
+        let tags = Vec::from_iter(list.request_tags());
+        let is_new = tags.iter().any(|tag| !self.receipts.contains(tag));
         if is_new {
-            self.add_list(list);
+            self.add_list(list, tags);
         }
         is_new
     }
 
-    fn add_list(&mut self, list: &ListReceipt) {
+    fn add_list(&mut self, list: &ListReceipt, tags: impl IntoIterator<Item = ReceiptTag>) {
         let stays = list.pseudonyms().iter().filter(|id| id.is_stay());
         self.erased_stays.extend(stays);
-        self.receipts.extend(list.request_tags());
+        self.receipts.extend(tags);
     }
 
     /// Whether the note of another log is news. Only a log's own disk can say whether it has lost records.
@@ -140,7 +141,7 @@ impl Memory {
     pub fn recall(&mut self, note: Note) {
         match note {
             Note::Receipt(receipt) => self.add(&receipt),
-            Note::List(list) => self.add_list(&list),
+            Note::List(list) => self.add_list(&list, list.request_tags()),
             Note::Enrolled(pseudonym) => self.roster.extend([pseudonym]),
             Note::UnknownLoss(stands) => {
                 (self.has_unknown_loss, self.has_written_off) = (stands, !stands)

@@ -95,8 +95,9 @@ impl Session {
         named.dedup();
         let (pseudonyms, known): (Vec<_>, Vec<_>) =
             (named.into_iter()).partition(|&pseudonym| core.holdings.is_unknown(pseudonym));
-        let call = (!pseudonyms.is_empty()).then(|| {
-            let commitment = core.commit_to(core.holdings.root_with(&pseudonyms));
+        let growth = (!pseudonyms.is_empty()).then(|| core.holdings.growth(&pseudonyms));
+        let call = growth.as_ref().map(|growth| {
+            let commitment = core.commit_to(growth.root());
             core.note_unwritten(&pseudonyms);
             let pseudonyms = pseudonyms.clone();
             self.call(
@@ -113,6 +114,7 @@ impl Session {
             call,
             check: self.call(core, Call::CheckLoad(known)),
             pseudonyms,
+            _growth: growth,
             requests,
         });
     }

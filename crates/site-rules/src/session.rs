@@ -3,13 +3,15 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use tamsin_protocol::handover::handover_ms;
 use tamsin_protocol::{
     Attestation, CALL_PATIENTS_MAX, Call, CallId, Claim, Contribution, Digest, LogIndex, Millis,
     Pseudonym, Purge, Receipt, Reply, RosterSignature, Seal, SignedHead, ToHub, ToSite,
     TrainingPlans, Welcome,
 };
-use tamsin_transparency::{Hash, Head};
+use tamsin_transparency::{Growth, Hash, Head};
 
+use super::collecting::{Collected, Collecting};
 use super::core::Core;
 use super::holdings::CatchUp;
 use super::interface::{Disk, Output, Recalled, Trouble, Verdict};
@@ -31,6 +33,8 @@ pub(super) struct Enrolment {
     /// The call behind it, which asks about the other patients and waits for the keepers.
     pub(super) check: CallId,
     pub(super) pseudonyms: Vec<Pseudonym>,
+    /// Held so that the roster need not work it out again.
+    pub(super) _growth: Option<Arc<Growth>>,
     pub(super) requests: Vec<CallId>,
 }
 
@@ -59,6 +63,9 @@ pub(super) struct Session {
     /// covers. Nothing from an older batch can be offered.
     batches: VecDeque<(u64, LogIndex)>,
     reprieves: Reprieves,
+    /// Whether the leader has asked it to leave its covers with the other hubs.
+    is_shelving: bool,
+    pub(super) collecting: Collecting,
     unsent_offer: Option<(u64, Arc<Contribution>)>,
     /// Purges whose retraining may yet overtake them, oldest first, and when each is due.
     unsent_purges: VecDeque<(Millis, Vec<Purge>)>,
@@ -107,6 +114,8 @@ impl Session {
             consented_after: None,
             batches: VecDeque::new(),
             reprieves: Reprieves::default(),
+            is_shelving: false,
+            collecting: Collecting::default(),
             unsent_offer: None,
             unsent_purges: VecDeque::new(),
             unsent_retrained: Vec::new(),
@@ -164,7 +173,8 @@ impl Session {
                 return self.history.extend(core, head, &proof);
             }
             ToSite::Grant { .. } | ToSite::Keys(_) | ToSite::Version { .. } if self.removed => {}
-            ToSite::Pieces(_) | ToSite::MemberReports(_) if self.removed => {}
+            ToSite::Pieces(_) | ToSite::MemberReports(_) | ToSite::Handover { .. }
+                if self.removed => {}
             // Only the site knows whether its disk is fit to serve, and it says so by asking.
             ToSite::Grant { asked_at, .. } if Some(asked_at) > self.asked_at => return Err(None),
             ToSite::Grant {
@@ -246,6 +256,7 @@ impl Session {
                 self.follow_versions(core, now)?;
                 core.versions.learn(&core.settings, copies);
             }
+            ToSite::Handover { left_ms } => core.versions.handovers.announce(now, left_ms),
             ToSite::MemberReports(reports) => core.versions.receive_reports(reports),
             ToSite::Version {
                 version,
@@ -254,9 +265,14 @@ impl Session {
                 if !provenance.shows(&version, self.head()) {
                     return Err(Some(Trouble::Forged("the ledger does not have it")));
                 }
-                core.send(ToHub::Received(version.log_index));
-                return core.versions.receive(&version);
+                if self.collecting.is_waiting() {
+                    return Err(None);
+                }
+                let (own, shelves) = (core.settings.incarnation.site, &mut core.shelves);
+                (self.collecting).begin(now, own, version, shelves, &mut core.outputs);
+                return self.take_collected(core, now);
             }
+            ToSite::UseShelves => self.is_shelving = true,
             ToSite::Fetch(fetch) => core.send(ToHub::Pieces(core.exchange.answer(&fetch))),
             ToSite::Pieces(pieces) => return core.versions.receive_pieces(now, &pieces),
             ToSite::SignRoster => self.roster_snapshot = Some((self.head(), core.holdings.root())),
@@ -284,6 +300,7 @@ impl Session {
             }
             ToSite::Reply(id, reply) => self.replied(core, now, id, reply),
             ToSite::Greeting
+            | ToSite::Covers(_)
             | ToSite::Renewal { .. }
             | ToSite::Welcome(_)
             | ToSite::RosterPart(_)
@@ -312,7 +329,12 @@ impl Session {
         // the records are gone, so they go ahead of the batch.
         core.save_receipts(requests);
         core.save_confirmed(pseudonyms.iter().copied());
-        self.batch(core, log_index, pseudonyms);
+        // Only these erasures are known to be new. Those of a welcome may have had their time.
+        let handover_ms = match self.allows_reprieves() {
+            true => 0,
+            false => handover_ms(core.lease_ms()),
+        };
+        self.batch_with_handover(core, log_index, pseudonyms, handover_ms);
     }
 
     /// Purges whatever the disk has of these erased patients and stays, although no hub has asked for that.
@@ -362,12 +384,32 @@ impl Session {
         Ok(core.caught_up)
     }
 
+    /// Takes the last version once it has all its covers, or gives it up.
+    fn take_collected(&mut self, core: &mut Core, now: Millis) -> Verdict {
+        match (self.collecting).conclude(now, &core.shelves, core.lease_ms()) {
+            None => {}
+            Some(Collected::Whole(version)) => {
+                core.send(ToHub::Received(version.log_index));
+                core.versions.receive(&version)?;
+            }
+            Some(Collected::Missed(log_index, collected)) => {
+                core.versions.receive_reports(Default::default());
+                core.send(ToHub::Missed {
+                    log_index,
+                    collected,
+                });
+            }
+        }
+        Ok(())
+    }
+
     /// Opens only the newest of the versions that came together, installs what is due, and asks for
     /// missing members.
-    fn follow_versions(&self, core: &mut Core, now: Millis) -> Verdict {
+    fn follow_versions(&mut self, core: &mut Core, now: Millis) -> Verdict {
         if self.removed {
             return Ok(());
         }
+        self.take_collected(core, now)?;
         // Around a change of model, a version of the old one may still be on its way.
         let is_wanted = |spec| spec == self.plans.serving.spec.name();
         if core.versions.unopened_spec().is_some_and(is_wanted) {
@@ -451,7 +493,7 @@ impl Session {
 
     fn leave(&mut self, core: &mut Core) {
         core.withdraw();
-        self.removed = true;
+        (self.removed, self.collecting) = (true, Collecting::default());
         core.trouble = Some(match self.history.is_consistent() {
             true => Trouble::Removed,
             false => Trouble::RemovedAndDiverged,
@@ -500,6 +542,16 @@ impl Session {
     }
 
     fn batch(&mut self, core: &mut Core, last_erasure: LogIndex, pseudonyms: Vec<Pseudonym>) {
+        self.batch_with_handover(core, last_erasure, pseudonyms, 0);
+    }
+
+    fn batch_with_handover(
+        &mut self,
+        core: &mut Core,
+        last_erasure: LogIndex,
+        pseudonyms: Vec<Pseudonym>,
+        handover_ms: Millis,
+    ) {
         if !self.allows_reprieves() || core.is_removed() {
             self.reprieves.end_through(LogIndex::MAX);
         }
@@ -510,6 +562,7 @@ impl Session {
         core.outputs.push(Output::Erase {
             batch: core.last_batch,
             pseudonyms,
+            handover_ms,
         });
     }
 
@@ -558,7 +611,12 @@ impl Session {
             let exchange = &mut core.exchange;
             let messages =
                 exchange.offer(&core.settings, others, (applied, taken_in), contribution);
-            messages.for_each(|message| core.send(message));
+            for message in messages {
+                if self.is_shelving {
+                    core.shelves.shelve(&message, &mut core.outputs);
+                }
+                core.send(message);
+            }
         }
     }
 

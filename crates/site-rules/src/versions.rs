@@ -17,6 +17,7 @@ use tamsin_protocol::{
 };
 
 use super::exchange::Exchange;
+use super::handovers::Handovers;
 use super::interface::{Output, Settings, Trouble, Verdict};
 use super::reports::{ReportChanges, Reports};
 use super::serving::Serving;
@@ -35,6 +36,7 @@ pub(super) struct Versions {
     fetcher: Fetcher,
     /// The hospitals in the version that was last installed, and how many parts it had of the others.
     installed: (Vec<SiteId>, usize),
+    pub(super) handovers: Handovers,
     session: ThisSession,
 }
 
@@ -63,6 +65,7 @@ impl Versions {
     pub(super) fn begin_session(&mut self) {
         self.session = ThisSession::default();
         self.fetcher.begin_session();
+        self.handovers.begin_session();
     }
 
     /// See [`ToHub::Holds`](tamsin_protocol::ToHub::Holds).
@@ -96,7 +99,7 @@ impl Versions {
         self.session.reports.changes = changes;
     }
 
-    /// Takes a version that is known to be in the ledger.
+    /// Takes a version that is known to be in the ledger, and that encloses its covers.
     pub(super) fn receive(&mut self, update: &VersionUpdate) -> Verdict {
         let all = &mut self.session.presence;
         for slot in update.slots.iter() {
@@ -112,6 +115,9 @@ impl Versions {
                 SlotUpdate::Kept(presence) if self.covers.contains_key(&presence.site) => presence,
                 // The site has let go of its covers since it named them. The next session names none.
                 SlotUpdate::Kept(_) => return Err(None),
+                SlotUpdate::Listed(..) => {
+                    unreachable!("a version waits until its covers are collected")
+                }
                 SlotUpdate::Changed(presence, change) => {
                     let last = self.covers.get(&presence.site).map(Arc::as_ref);
                     let cover = change.apply(presence.site, last);
@@ -125,6 +131,7 @@ impl Versions {
         self.covers.retain(|site, _| all.contains_key(site));
         let is_in_version = |site: &SiteId| self.covers.contains_key(site);
         self.session.reports.take_changes(is_in_version);
+        self.handovers.receive(update.log_index);
         self.session.unopened = Some(Version {
             log_index: update.log_index,
             name: update.name,
@@ -203,7 +210,8 @@ impl Versions {
         let own = contributions.find(|&(maker, _)| maker == site);
         self.session.included = own.map(|(_, name)| name);
         self.session.waiting_since = None;
-        serving.install(outputs, version, members, watermark);
+        let handover_until = self.handovers.until(serving.oldest_in_use());
+        serving.install(outputs, version, members, watermark, handover_until);
     }
 
     /// What to ask the leader for now, if anything.

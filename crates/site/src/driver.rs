@@ -9,7 +9,7 @@ use std::time::Duration;
 use arc_swap::{ArcSwap, ArcSwapOption};
 use tamsin_learn::Learner;
 use tamsin_learn::features::Features;
-use tamsin_node::{SiteConfig, lease_clock};
+use tamsin_node::{SiteConfig, lease_clock, timeline};
 use tamsin_protocol::{
     Budget, CallId, Digest, Holding, Layout, Millis, ModelSpec, Page, Pseudonym,
     SignedConfiguration, SignedHead, ToHub, TrainingPlan, TrainingPlans, Turn, Unexplained,
@@ -71,6 +71,8 @@ pub(crate) struct Driver {
     systems: Arc<ArcSwap<Systems>>,
     standby: Arc<crate::standby::Post>,
     leader: Option<(LinkId, mpsc::Sender<ToHub>)>,
+    /// The links on which no hub has greeted, each with its hub's number.
+    followers: HashMap<LinkId, (u8, mpsc::Sender<ToHub>)>,
     last_leader: Arc<AtomicU8>,
     view_while_saving: tokio::sync::watch::Sender<Option<View>>,
     waiters: HashMap<CallId, Waiter>,
@@ -136,6 +138,7 @@ impl Driver {
             systems: Arc::clone(&site.systems),
             standby: Arc::clone(&site.standby),
             leader: None,
+            followers: HashMap::new(),
             last_leader: Arc::clone(&site.last_leader),
             view_while_saving: site.view_while_saving.clone(),
             waiters: HashMap::new(),
@@ -266,11 +269,19 @@ impl Driver {
     fn handle(&mut self, input: Input) {
         let leader = self.leader.as_ref().map(|(link, _)| *link);
         match input {
-            Input::Greeted(link, hub, outbox) => {
-                self.last_leader.store(hub, Ordering::Relaxed);
-                self.leader = Some((link, outbox));
-                self.rules.greeted();
+            Input::Connected(link, hub, outbox) => {
+                self.followers.insert(link, (hub, outbox));
+                self.rules.linked(hub);
             }
+            Input::Greeted(link) => {
+                if let Some((hub, outbox)) = self.take_follower(link) {
+                    self.last_leader.store(hub, Ordering::Relaxed);
+                    self.leader = Some((link, outbox));
+                    self.rules.greeted();
+                }
+            }
+            Input::Arriving(hub) => self.rules.covers_arriving(lease_clock::now(), hub),
+            Input::Covers(hub, covers, _place) => self.rules.receive_covers(hub, covers),
             Input::Message(link, message, _place) if Some(link) == leader => {
                 self.rules.receive(lease_clock::now(), *message, &self.disk);
             }
@@ -278,7 +289,8 @@ impl Driver {
             Input::Recalled(link, requests) if Some(link) == leader => {
                 self.rules.recalled(requests)
             }
-            Input::Message(..) | Input::Disconnected(_) | Input::Recalled(..) => {}
+            Input::Disconnected(link) => _ = self.take_follower(link),
+            Input::Message(..) | Input::Recalled(..) => {}
             Input::Kept(bookmark) => self.rules.kept(lease_clock::now(), bookmark),
             Input::ClientRequest(request, waiter) => {
                 _ = self
@@ -343,6 +355,7 @@ impl Driver {
                     }
                 }
                 Output::Hangup => self.hang_up(),
+                Output::SendTo(hub, message) => self.send_to_follower(hub, message),
                 Output::Finish(id, outcome) => {
                     _ = self.waiters.remove(&id).map(|waiter| waiter.send(outcome))
                 }
@@ -389,7 +402,17 @@ impl Driver {
                     self.plans = Some(plans);
                     self.follow();
                 }
-                Output::Erase { batch, pseudonyms } => self.disk.engine.erase(batch, pseudonyms),
+                Output::Erase {
+                    batch,
+                    pseudonyms,
+                    handover_ms,
+                } => {
+                    let handover = match self.serving.needs_members() {
+                        true => Duration::from_millis(handover_ms),
+                        false => Duration::ZERO,
+                    };
+                    (self.disk.engine).erase_with_handover(batch, pseudonyms, handover);
+                }
                 Output::Compare(patients) => drop(self.compare(patients)),
                 Output::SetAside(changes) => self.disk.engine.set_aside(changes),
                 Output::Reprieve(patients) => self.disk.engine.reprieve(patients),
@@ -400,11 +423,19 @@ impl Driver {
                     members,
                     watermark,
                     until,
+                    handover_until,
                 } => {
+                    timeline::reached("installing", version.log_index);
                     _ = (self.served_log).try_send(Lineage::of(version.name, &members));
                     let plan = self.begin_serving(version.spec);
-                    self.installer
-                        .install(version, members, plan, watermark, until);
+                    self.installer.install(
+                        version,
+                        members,
+                        plan,
+                        watermark,
+                        until,
+                        handover_until,
+                    );
                 }
                 Output::Extend { watermark, until } => self.installer.extend(watermark, until),
                 Output::Withdraw => self.installer.withdraw(),
@@ -486,6 +517,21 @@ impl Driver {
                     .log_tasks
                     .send(LogTask::Keep(Box::new(head), page, replaces_all))
             }
+        }
+    }
+
+    /// Dropping what it returns closes the link.
+    fn take_follower(&mut self, link: LinkId) -> Option<(u8, mpsc::Sender<ToHub>)> {
+        let follower = self.followers.remove(&link);
+        follower.inspect(|&(hub, _)| self.rules.unlinked(hub))
+    }
+
+    fn send_to_follower(&mut self, hub: u8, message: ToHub) {
+        let mut followers = self.followers.iter();
+        if let Some((&link, (_, outbox))) = followers.find(|(_, (number, _))| *number == hub)
+            && outbox.try_send(message).is_err()
+        {
+            self.take_follower(link);
         }
     }
 

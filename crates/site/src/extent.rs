@@ -135,6 +135,15 @@ impl Extent {
         shortfall.map_or(Ok(()), Shortfall::require_slight)
     }
 
+    /// Whether the site would refuse predictions if all the members were out.
+    pub(crate) fn needs_members(self) -> bool {
+        self.shortfall
+            .is_some_and(|shortfall| match self.min_share {
+                Some(min_share) => min_share > 0.0,
+                None => shortfall.worth.at_most > tamsin_learn::worth::POINTS_ALLOWED,
+            })
+    }
+
     /// Whether enough of the model is missing that a risk must say so. Without a base, any is.
     pub fn is_partial(self) -> bool {
         let is_depleted = |share: f64| share < 1.0 - IMMATERIAL_SHARE;

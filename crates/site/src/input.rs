@@ -1,6 +1,6 @@
 //! All that the rest of the site can tell the driver.
 
-use tamsin_protocol::{Bookmark, Layout, LogIndex, ToHub, ToSite};
+use tamsin_protocol::{Bookmark, Layout, LogIndex, ShelvedCover, ToHub, ToSite};
 use tamsin_site_rules::{ClientRequest, Outcome, Recalled, Site};
 use tamsin_unlearn::Report;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
@@ -12,8 +12,14 @@ pub(crate) type LinkId = u64;
 pub(crate) type Waiter = oneshot::Sender<Outcome>;
 
 pub(crate) enum Input {
-    /// The hub of this number says that it leads, and takes messages here.
-    Greeted(LinkId, u8, mpsc::Sender<ToHub>),
+    /// The hub of this number takes messages here.
+    Connected(LinkId, u8, mpsc::Sender<ToHub>),
+    /// That hub says that it leads.
+    Greeted(LinkId),
+    /// More of a long message has arrived from the hub of this number, which has not greeted.
+    Arriving(u8),
+    /// The hub of this number has answered from its shelf.
+    Covers(u8, Vec<ShelvedCover>, OwnedSemaphorePermit),
     /// The permit is held until the message is handled, so that a hub cannot flood the queue.
     Message(LinkId, Box<ToSite>, OwnedSemaphorePermit),
     Disconnected(LinkId),

@@ -1,5 +1,5 @@
 //! One task for each hub. All stay connected, and whichever hub last said that it leads is listened
-//! to.
+//! to. The others only hand out covers.
 
 use std::io;
 use std::sync::Arc;
@@ -14,31 +14,53 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep};
 
 use crate::input::{Input, LinkId};
+use crate::outages::Unreachable;
 
 const BACKOFF_MIN: Duration = Duration::from_millis(20);
 /// Well within a lease, so that a site is back before a restarted hub gives up on it.
 const BACKOFF_MAX: Duration = Duration::from_millis(500);
 /// A hub's messages beyond this many wait on the link until the driver has caught up.
 const MESSAGES_MAX: usize = 256;
+/// While covers are arriving from a hub that does not lead, the driver is told so this often.
+const PROGRESS_EVERY: Duration = Duration::from_millis(100);
 
-pub(crate) fn start(config: &Arc<SiteConfig>, inputs: &mpsc::UnboundedSender<Input>) {
+pub(crate) fn start(
+    config: &Arc<SiteConfig>,
+    inputs: &mpsc::UnboundedSender<Input>,
+    unreachable: &Arc<Unreachable>,
+) {
     for hub in 1..=config.hubs.len() as u8 {
-        tokio::spawn(keep_linked(Arc::clone(config), hub, inputs.clone()));
+        tokio::spawn(keep_linked(
+            Arc::clone(config),
+            hub,
+            inputs.clone(),
+            Arc::clone(unreachable),
+        ));
     }
 }
 
-async fn keep_linked(config: Arc<SiteConfig>, hub: u8, inputs: mpsc::UnboundedSender<Input>) {
+async fn keep_linked(
+    config: Arc<SiteConfig>,
+    hub: u8,
+    inputs: mpsc::UnboundedSender<Input>,
+    unreachable: Arc<Unreachable>,
+) {
     static LINKS: AtomicU64 = AtomicU64::new(0);
     let mut backoff = BACKOFF_MIN;
     while !inputs.is_closed() {
         let (link, dialled_at) = (LINKS.fetch_add(1, Ordering::Relaxed), Instant::now());
-        match converse(&config, hub, link, &inputs).await {
+        let ended = converse(&config, hub, link, &inputs, &unreachable).await;
+        let cause =
+            (ended.as_ref().err()).map_or("the link was closed".into(), io::Error::to_string);
+        let address = &config.hubs[usize::from(hub) - 1];
+        match ended {
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                 tracing::warn!(hub, %error, "dropped a link")
             }
             ended => tracing::debug!(hub, ?ended, "a link ended"),
         }
         _ = inputs.send(Input::Disconnected(link));
+        unreachable.note_failure(hub, format!("{address}: {cause}"));
         backoff = if dialled_at.elapsed() > BACKOFF_MAX {
             BACKOFF_MIN
         } else {
@@ -54,13 +76,21 @@ async fn converse(
     hub: u8,
     link: LinkId,
     inputs: &mpsc::UnboundedSender<Input>,
+    unreachable: &Unreachable,
 ) -> io::Result<()> {
     let (reader, writer) = link::dial(config, hub).await?;
     let (outbox, queue) = mpsc::channel(wire::OUTBOX_MESSAGES);
     let inbox = Inbox::new(reader);
+    // A hub that does not lead may say nothing, and one that refuses this site hangs up at once.
+    let lasting = async {
+        sleep(BACKOFF_MAX).await;
+        unreachable.note_link(hub);
+        std::future::pending().await
+    };
     tokio::select! {
         ended = wire::send_all(writer, queue) => ended,
         ended = receive_all(&config.trust, hub, link, inbox, outbox, inputs) => ended,
+        never = lasting => never,
     }
 }
 
@@ -73,13 +103,17 @@ async fn receive_all(
     inputs: &mpsc::UnboundedSender<Input>,
 ) -> io::Result<()> {
     let invalid = |problem| io::Error::new(io::ErrorKind::InvalidData, problem);
-    let ToSite::Greeting = inbox.receive().await? else {
-        return Err(invalid("the hub spoke before it greeted"));
-    };
-    _ = inputs.send(Input::Greeted(link, hub, outbox));
-    let room = Arc::new(Semaphore::new(MESSAGES_MAX));
+    _ = inputs.send(Input::Connected(link, hub, outbox));
+    let (room, mut has_greeted) = (Arc::new(Semaphore::new(MESSAGES_MAX)), false);
+    let mut told_at = Instant::now();
     loop {
-        let message: ToSite = inbox.receive().await?;
+        let progress = || {
+            if !has_greeted && told_at.elapsed() >= PROGRESS_EVERY {
+                told_at = Instant::now();
+                _ = inputs.send(Input::Arriving(hub));
+            }
+        };
+        let message: ToSite = inbox.receive_noting(progress).await?;
         if !message.is_authentic(&trust.hubs[usize::from(hub) - 1], &trust.origin) {
             return Err(invalid("a head is not signed by the hub"));
         }
@@ -87,6 +121,14 @@ async fn receive_all(
             .acquire_owned()
             .await
             .map_err(io::Error::other)?;
-        _ = inputs.send(Input::Message(link, Box::new(message), place));
+        _ = inputs.send(match message {
+            ToSite::Covers(covers) => Input::Covers(hub, covers, place),
+            message if has_greeted => Input::Message(link, Box::new(message), place),
+            ToSite::Greeting => {
+                has_greeted = true;
+                Input::Greeted(link)
+            }
+            _ => return Err(invalid("the hub spoke before it greeted")),
+        });
     }
 }

@@ -29,6 +29,8 @@ pub struct Status {
     pub settled: bool,
     /// The number of the hub that the site is in session with, if any.
     pub leader: Option<u8>,
+    /// Why it cannot reach each hub that it has not reached for some seconds.
+    pub hubs_unreachable: BTreeMap<String, String>,
     /// Whether it lacks records that it once confirmed, or cannot tell.
     pub records_missing: bool,
     /// How many hubs are voting, as last heard.
@@ -57,6 +59,7 @@ impl Site {
         let engine = self.engine.status();
         let (serving, leader) = (Arc::clone(&self.serving), Arc::clone(&self.last_leader));
         let layout_trouble = self.layout_trouble.load().as_deref().cloned();
+        let hubs_unreachable = self.unreachable.causes();
         self.with_view(move |view| {
             let installed = serving.installed();
             let is_at_rest = engine.idle && view.is_final;
@@ -67,6 +70,7 @@ impl Site {
                 is_at_rest,
                 settled: is_at_rest && !lacks_members && view.has_all_members,
                 leader: view.is_connected.then(|| leader.load(Ordering::Relaxed)),
+                hubs_unreachable,
                 records_missing: view.records_missing,
                 hubs_voting: view.hubs_voting,
                 lease_ms: view.lease_ms,

@@ -44,7 +44,7 @@ use tamsin_protocol::{
     PairRemark, PatientLink, Position, Provenance, Pseudonym, Publication, Remark, SignedHead,
     SiteId, SlotChange, TrainingPlans, Vocabulary,
 };
-use tamsin_tables::tables;
+use tamsin_tables::{map_in_parts, tables};
 use tamsin_transparency::{Hash, Head, Tree, root_of};
 
 /// The fold of the ledger. A clone shares almost all of its memory.
@@ -137,7 +137,7 @@ impl State {
             entry.time_ms,
         );
         let facts = entry.facts();
-        let leaves = Vec::from_iter(facts.iter().map(Fact::leaf));
+        let leaves = map_in_parts(&facts, Fact::leaf);
         let header = Header {
             log_index,
             time_ms: entry.time_ms,
@@ -198,11 +198,7 @@ impl State {
                 pseudonyms,
                 commitment,
             } => self.unenrol(log_index, *site, pseudonyms, *commitment),
-            Event::Confirm { site, seals } => {
-                seals
-                    .iter()
-                    .for_each(|&(pseudonym, seal)| self.erasures.confirm(*site, pseudonym, seal));
-            }
+            Event::Confirm { site, seals } => self.erasures.confirm(*site, seals),
             Event::Erase {
                 site,
                 requests,
@@ -364,7 +360,9 @@ impl State {
         restored: bool,
     ) {
         let mut pairs = Vec::new();
-        for &(mut request) in requests {
+        let count_before = self.erasures.all().len();
+        let found = self.erasures.begin_accepting(requests);
+        for (&(mut request), before) in requests.iter().zip(found) {
             for pair in self.persons.links.pairs_of(request.pseudonym) {
                 // A restored request may meet links that its own history did not have.
                 request.linked |= restored && pair.is_followed_at(request.position);
@@ -375,8 +373,9 @@ impl State {
             let adopted_ms = self.adopted_acceptance_ms(request.pseudonym);
             request.accepted_ms = adopted_ms.unwrap_or(request.accepted_ms);
             self.list_addenda_if_newly_asked(&request);
-            self.erasures.accept(log_index, site, request, restored);
+            (self.erasures).accept(log_index, site, (request, before), restored);
         }
+        self.erasures.end_accepting(count_before);
         for pair in pairs {
             for link in pair.lists_in_drafts() {
                 match self.as_waiting(link) {
@@ -400,14 +399,16 @@ impl State {
             if let Remark::Unsourced { until } = remark.remark {
                 self.persons.note_position(until);
             }
-            if matches!(
+            let files_draft = matches!(
                 remark.remark,
-                Remark::Repeated { .. } | Remark::Local(_) | Remark::Enrolled
-            ) && self.log.vocabulary() >= Vocabulary::SECOND
+                Remark::Repeated { .. } | Remark::Enrolled | Remark::EnrolledEnd { .. }
+            );
+            if (files_draft || matches!(remark.remark, Remark::Local(_)))
+                && self.log.vocabulary() >= Vocabulary::SECOND
             {
                 self.reconsider(&remark.ends);
             }
-            if let Remark::Repeated { .. } | Remark::Enrolled = remark.remark {
+            if files_draft {
                 let pair = self.persons.links.pair(remark.ends);
                 pair.lists_in_drafts()
                     .for_each(|link| self.file_draft(&pair, link));

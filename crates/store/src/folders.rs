@@ -186,16 +186,26 @@ impl Folders {
     }
 
     /// Visits all of a segment that is not zeros: intact frames, and as `None` the remains of
-    /// others. Padding that is not zeros counts as remains, and leaves its frame intact. Returns
-    /// the blocks that were unreadable, which count as remains too.
+    /// others. Padding that is not zeros counts as remains, and leaves its frame intact. Blocks
+    /// that are unreadable count as remains too.
     pub fn scan(
         &self,
         folder: &Path,
         segment: SegmentId,
+        visit: impl FnMut(Extent, Option<Frame>),
+    ) -> Result<(), Error> {
+        let bytes = salvage::read_around(&*self.disk, &self.file(folder, segment), |_| {})?;
+        self.scan_bytes(segment, &bytes, visit);
+        Ok(())
+    }
+
+    /// The same for a segment that has been read.
+    pub(crate) fn scan_bytes(
+        &self,
+        segment: SegmentId,
+        bytes: &[u8],
         mut visit: impl FnMut(Extent, Option<Frame>),
-    ) -> Result<Vec<Range<u64>>, Error> {
-        let (file, mut unreadable) = (self.file(folder, segment), Vec::new());
-        let bytes = salvage::read_around(&*self.disk, &file, |block| unreadable.push(block))?;
+    ) {
         let extent = |start: usize, end: usize| Extent {
             segment,
             offset: start as u32,
@@ -225,6 +235,5 @@ impl Folders {
             start = end;
         }
         remains.into_iter().for_each(|remains| visit(remains, None));
-        Ok(unreadable)
     }
 }

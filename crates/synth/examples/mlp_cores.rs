@@ -18,7 +18,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut spec = tamsin_learn::default_spec("mlp", 1)?;
     spec.settings = spec
         .settings
-        .replace("width = 16", &format!("width = {width}"));
+        .replace("width = 64", &format!("width = {width}"));
     let learner = tamsin_learn::learner(&spec)?;
     let population = Population::new(Settings::new(1, records as u64));
     let mut run = learner.run(1);

@@ -17,7 +17,7 @@ pub trait Value: Clone + Serialize + DeserializeOwned + Send + Sync + 'static {}
 
 impl<T: Clone + Serialize + DeserializeOwned + Send + Sync + 'static> Value for T {}
 
-/// What a table can be ordered by. Its `Ord` must be derived, because the database sorts keys field
+/// What a table can be ordered by. Its `Ord` must be as if derived, because the database sorts keys field
 /// by field.
 pub trait Key: Value + Copy + Ord {}
 
@@ -26,9 +26,27 @@ impl<T: Value + Copy + Ord> Key for T {}
 /// The bytes of a whole key, or of its first fields.
 pub(crate) fn encode_key(table: TableId, key: &impl Serialize) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(64);
-    let encoded = storekey::serialize_into(&mut bytes, &(table, key));
-    encoded.expect("a vector takes any bytes");
+    encode_key_in(&mut bytes, table, key);
     bytes
+}
+
+/// The same in a `buffer` that is used again.
+pub(crate) fn encode_key_in<'a>(
+    buffer: &'a mut Vec<u8>,
+    table: TableId,
+    key: &impl Serialize,
+) -> &'a [u8] {
+    buffer.clear();
+    let encoded = storekey::serialize_into(&mut *buffer, &(table, key));
+    encoded.expect("a vector takes any bytes");
+    buffer
+}
+
+pub(crate) fn encode_value_in<'a>(buffer: &'a mut Vec<u8>, value: &impl Value) -> &'a [u8] {
+    buffer.clear();
+    let encoded = postcard::to_extend(value, std::mem::take(buffer));
+    *buffer = encoded.expect("values have a known length");
+    buffer
 }
 
 pub(crate) fn encode_value(value: &impl Value) -> Vec<u8> {

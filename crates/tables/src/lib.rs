@@ -17,6 +17,7 @@ mod encoding;
 mod list;
 mod map;
 mod memory;
+mod parts;
 #[cfg(test)]
 mod read_ahead_tests;
 mod recent;
@@ -31,6 +32,7 @@ pub use encoding::{Key, Value};
 pub use list::List;
 pub use map::Map;
 pub use memory::{MemoryDatabase, MemoryShelf};
+pub use parts::{PART_ROWS, THREADS_MAX, filter_map_in_parts, in_parts, map_in_parts, on_threads};
 pub use saving::{
     Batch, RawRow, Snapshot, Table, TableId, Tables, adopt, attach, freeze, unsaved_rows, write,
 };

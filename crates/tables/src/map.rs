@@ -3,11 +3,11 @@
 use std::any::Any;
 use std::borrow::Cow;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::{encode_key, encode_value};
+use crate::encoding::{encode_key_in, encode_value_in};
 use crate::saved::{Changes, Saved, SavedRows};
 use crate::scratch::Spill;
 use crate::{Batch, Key, Scratch, Snapshot, Table, TableId, Tables, Value};
@@ -74,6 +74,16 @@ impl<K: Key, V: Value, const KEPT: usize> Map<K, V, KEPT> {
         }
     }
 
+    /// The same for a row that is not asked for again, which therefore takes no room among recent answers.
+    pub fn find_once(&self, key: K) -> Option<Cow<'_, V>> {
+        let change = self.unsaved.get(&key).or_else(|| self.frozen_change(key));
+        match (change, self.saved()) {
+            (Some(value), _) => value.as_ref().map(Cow::Borrowed),
+            (None, Some(saved)) => saved.get_once(key),
+            (None, None) => self.spilled()?.get(key).map(Cow::Owned),
+        }
+    }
+
     /// The value of `key`, to be changed.
     pub fn get_mut(&mut self, key: K) -> Option<&mut V> {
         if !self.unsaved.contains_key(&key) {
@@ -84,12 +94,30 @@ impl<K: Key, V: Value, const KEPT: usize> Map<K, V, KEPT> {
 
     /// Sets the value of `key`.
     pub fn insert(&mut self, key: K, value: V) {
+        self.spill_if_due();
+        Arc::make_mut(&mut self.unsaved).insert(key, Some(value));
+    }
+
+    /// The same for each of `rows`. Many at once are merged with the unsaved rows in one pass, which is
+    /// fastest if they are in order.
+    pub fn insert_all(&mut self, rows: Vec<(K, V)>) {
+        let unsaved = Arc::make_mut(&mut self.unsaved);
+        let is_many = rows.len() > unsaved.len() / 4;
+        let rows = rows.into_iter().map(|(key, value)| (key, Some(value)));
+        match is_many {
+            true => unsaved.append(&mut rows.collect()),
+            false => unsaved.extend(rows),
+        }
+        self.spill_if_due();
+    }
+
+    #[inline]
+    fn spill_if_due(&mut self) {
         if let Some(spill) = &mut self.spill
             && self.unsaved.len() >= spill.due_at_rows
         {
             spill.take(&mut self.unsaved);
         }
-        Arc::make_mut(&mut self.unsaved).insert(key, Some(value));
     }
 
     /// Removes the row of `key`, if there is one.
@@ -165,7 +193,7 @@ impl<K: Key, V: Value, const KEPT: usize> Map<K, V, KEPT> {
         if let Some(saved) = self.saved().filter(|saved| saved.exceeds_tail()) {
             let is_changed =
                 |key| self.unsaved.contains_key(&key) || self.frozen_change(key).is_some();
-            saved.read_ahead(keys.filter(|&key| !is_changed(key)));
+            saved.read_ahead(keys, is_changed);
         }
     }
 
@@ -176,7 +204,8 @@ impl<K: Key, V: Value, const KEPT: usize> Map<K, V, KEPT> {
     pub fn reading_of(&self, keys: impl Iterator<Item = K>) -> Option<Box<dyn FnOnce() + Send>> {
         let saved = self.saved.clone().filter(|saved| saved.exceeds_tail())?;
         let keys = Vec::from_iter(keys);
-        (!keys.is_empty()).then(|| Box::new(move || saved.read_ahead(keys.into_iter())) as _)
+        (!keys.is_empty())
+            .then(|| Box::new(move || saved.read_ahead(keys.into_iter(), |_| false)) as _)
     }
 
     /// The same for the [group](Self::group) that begins at each of `least_keys`.
@@ -188,6 +217,23 @@ impl<K: Key, V: Value, const KEPT: usize> Map<K, V, KEPT> {
         if let Some(saved) = self.saved().filter(|saved| saved.exceeds_tail()) {
             saved.read_groups_ahead(least_keys.map(|least| (least, prefix_of(least))));
         }
+    }
+
+    /// What `work` makes of each job. A map that is saved has its database's threads share the jobs.
+    pub fn side_by_side<J: Sync, T: Send + Sync>(
+        &self,
+        jobs: &[J],
+        work: impl Fn(&J) -> T + Sync,
+    ) -> Vec<T> {
+        let Some(saved) = self.saved().filter(|_| jobs.len() > 1) else {
+            return jobs.iter().map(work).collect();
+        };
+        let results = Vec::from_iter(jobs.iter().map(|_| OnceLock::new()));
+        saved.snapshot().run_jobs(jobs.len(), &|index| {
+            results[index].get_or_init(|| work(&jobs[index]));
+        });
+        let results = results.into_iter().map(OnceLock::into_inner);
+        results.map(|it| it.expect("every job has run")).collect()
     }
 
     #[inline]
@@ -243,9 +289,10 @@ impl<K: Key, V: Value, const KEPT: usize> Table for Map<K, V, KEPT> {
     fn write(&self, batch: &mut dyn Batch) -> io::Result<()> {
         let frozen = self.id.zip(self.frozen.as_ref());
         let (id, frozen) = frozen.expect("a table is frozen before it is written");
+        let (mut key_bytes, mut value_bytes) = (Vec::new(), Vec::new());
         frozen.iter().try_for_each(|(key, value)| {
-            let value = value.as_ref().map(encode_value);
-            batch.put(&encode_key(id, key), value.as_deref())
+            let value = (value.as_ref()).map(|value| encode_value_in(&mut value_bytes, value));
+            batch.put(encode_key_in(&mut key_bytes, id, key), value)
         })
     }
 

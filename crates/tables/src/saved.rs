@@ -16,8 +16,15 @@ use crate::{Key, Snapshot, TableId, Value};
 const RECENT_MAX: usize = 1 << 17;
 /// It does not remember a group that has more rows than this.
 const SMALL_GROUP_ROWS: usize = 16;
+/// Fewer changes than this do not show which rows of a table are busy.
+const TELLING_CHANGES_MIN: usize = 4096;
+/// A tail that has few of the busy rows shrinks to this many.
+const IDLE_TAIL_ROWS: usize = 1024;
 
 type Rows<'a, K, V> = Box<dyn Iterator<Item = (K, V)> + 'a>;
+
+/// The least key of a group, and how many bytes of it all the group's keys share.
+type Group<K> = (K, u8);
 
 /// The new value of each row that has changed, or nothing for one that was removed.
 pub(crate) type Changes<K, V> = BTreeMap<K, Option<V>>;
@@ -26,8 +33,10 @@ pub(crate) struct Saved<K, V> {
     table: TableId,
     snapshot: Arc<dyn Snapshot>,
     tail: Arc<Tail<K, V>>,
-    recent_rows: Recent<Option<V>>,
-    recent_groups: Recent<Vec<(K, V)>>,
+    /// How many rows that may have.
+    tail_rows_max: usize,
+    recent_rows: Recent<K, Option<V>>,
+    recent_groups: Recent<Group<K>, Vec<(K, V)>>,
 }
 
 /// A copy in memory of the last rows of a table. Those are all the rows of a small table, and the
@@ -95,22 +104,42 @@ impl<K: Key, V: Value> Saved<K, V> {
         earlier: Option<(&Self, &Changes<K, V>)>,
     ) -> io::Result<Self> {
         let kept = kept.min(snapshot.kept_rows_max());
+        let tail_rows_max =
+            earlier.map_or(kept, |(earlier, changes)| earlier.tail_for(changes, kept));
         let tail = earlier.map(|(earlier, changes)| match changes.is_empty() {
             true => Arc::clone(&earlier.tail),
-            false => Arc::new(earlier.tail.with(changes, kept)),
+            false => Arc::new(earlier.tail.with(changes, tail_rows_max)),
         });
         // A tail that removals have halved is filled up again.
-        let tail = match tail.filter(|tail| tail.floor.is_none() || 2 * tail.rows.len() >= kept) {
+        let is_filled =
+            |tail: &Arc<Tail<K, V>>| tail.floor.is_none() || 2 * tail.rows.len() >= tail_rows_max;
+        let tail = match tail.filter(is_filled) {
             Some(tail) => tail,
-            None => Arc::new(Tail::read(&**snapshot, table, kept)?),
+            None => Arc::new(Tail::read(&**snapshot, table, tail_rows_max)?),
         };
         Ok(Self {
             table,
             snapshot: Arc::clone(snapshot),
             tail,
+            tail_rows_max,
             recent_rows: Recent::new(RECENT_MAX.min(kept / 2)),
             recent_groups: Recent::new(RECENT_MAX.min(kept / 2)),
         })
+    }
+
+    /// How long the tail should be after these `changes`. A table of random keys that has far outgrown its
+    /// tail gains little from it, and would copy it in every save.
+    fn tail_for(&self, changes: &Changes<K, V>, kept: usize) -> usize {
+        if changes.len() < TELLING_CHANGES_MIN {
+            return self.tail_rows_max;
+        }
+        let in_tail = changes.keys().rev();
+        let in_tail = in_tail.take_while(|&&key| self.tail.covers(key)).count();
+        match changes.len().checked_div(in_tail) {
+            Some(..2) => kept,
+            Some(..4) => self.tail_rows_max,
+            _ => kept.min(IDLE_TAIL_ROWS),
+        }
     }
 
     #[inline]
@@ -121,20 +150,31 @@ impl<K: Key, V: Value> Saved<K, V> {
         }
     }
 
+    pub(crate) fn get_once(&self, key: K) -> Option<Cow<'_, V>> {
+        if self.tail.covers(key) {
+            return self.tail.get(key).map(Cow::Borrowed);
+        }
+        let value = self.recent_rows.get(key);
+        value.unwrap_or_else(|| self.fetch(key)).map(Cow::Owned)
+    }
+
     #[inline(never)]
     fn read(&self, key: K) -> Option<V> {
-        let key = encode_key(self.table, &key);
-        self.recent_rows.get(&key).unwrap_or_else(|| {
-            let value = self.fetch(&key);
+        self.recent_rows.get(key).unwrap_or_else(|| {
+            let value = self.fetch(key);
             self.recent_rows.insert(key, value.clone());
             value
         })
     }
 
-    fn fetch(&self, key: &[u8]) -> Option<V> {
-        let bytes = self.snapshot.get(key);
+    fn fetch(&self, key: K) -> Option<V> {
+        let bytes = self.snapshot.get(&encode_key(self.table, &key));
         let value = bytes.and_then(|bytes| bytes.as_deref().map(decode_value).transpose());
         value.unwrap_or_else(|error| self.snapshot.give_up(error))
+    }
+
+    pub(crate) fn snapshot(&self) -> &dyn Snapshot {
+        &*self.snapshot
     }
 
     /// Whether any row is in the database alone.
@@ -142,11 +182,15 @@ impl<K: Key, V: Value> Saved<K, V> {
         self.tail.floor.is_some()
     }
 
-    pub(crate) fn read_ahead(&self, keys: impl Iterator<Item = K>) {
+    /// The threads that read also find out which rows are `needless`.
+    pub(crate) fn read_ahead(
+        &self,
+        keys: impl Iterator<Item = K>,
+        needless: impl Fn(K) -> bool + Sync,
+    ) {
         let stored = keys.filter(|&key| !self.tail.covers(key));
-        let questions = stored.map(|key| encode_key(self.table, &key));
-        self.recent_rows
-            .fill(&*self.snapshot, questions, |key| Some(self.fetch(key)));
+        let ask = |key| (!needless(key)).then(|| self.fetch(key));
+        self.recent_rows.fill(&*self.snapshot, stored, ask);
     }
 
     pub(crate) fn read_groups_ahead(&self, groups: impl Iterator<Item = (K, impl Serialize)>) {
@@ -178,10 +222,10 @@ impl<K: Key, V: Value> Saved<K, V> {
     #[inline(never)]
     fn stored_group(&self, least: K, prefix: &impl Serialize) -> Option<Rows<'_, K, V>> {
         let name = self.name_group(least, prefix);
-        let rows = match self.recent_groups.get(&name) {
+        let rows = match self.recent_groups.get(name) {
             Some(rows) => rows,
             None => {
-                let mut rest = self.scan(&name);
+                let mut rest = self.scan(name);
                 let rows = Vec::from_iter(rest.by_ref().take(SMALL_GROUP_ROWS + 1));
                 if rows.len() > SMALL_GROUP_ROWS {
                     return Some(Box::new(rows.into_iter().chain(rest)));
@@ -193,23 +237,20 @@ impl<K: Key, V: Value> Saved<K, V> {
         (!rows.is_empty()).then(|| Box::new(rows.into_iter()) as Rows<K, V>)
     }
 
-    /// The bytes of the least key, and then how many of them all the group's keys share.
-    fn name_group(&self, least: K, prefix: &impl Serialize) -> Vec<u8> {
-        let mut name = encode_key(self.table, &least);
+    fn name_group(&self, least: K, prefix: &impl Serialize) -> Group<K> {
         let prefix = encode_key(self.table, prefix);
         assert!(
-            name.starts_with(&prefix),
+            encode_key(self.table, &least).starts_with(&prefix),
             "a group is named by the first fields of its keys"
         );
-        name.push(u8::try_from(prefix.len()).expect("keys are short"));
-        name
+        (least, u8::try_from(prefix.len()).expect("keys are short"))
     }
 
-    fn scan(&self, group_name: &[u8]) -> Rows<'_, K, V> {
-        let (&shared, least) = group_name.split_last().expect("a name is not empty");
+    fn scan(&self, (least, shared): Group<K>) -> Rows<'_, K, V> {
+        let least = encode_key(self.table, &least);
         let rows = self
             .snapshot
-            .scan(least, &least[..shared.into()])
+            .scan(&least, &least[..shared.into()])
             .map(decode_row);
         let rows = rows.map(|row| row.unwrap_or_else(|error| self.snapshot.give_up(error)));
         Box::new(rows.take_while(|&(key, _)| !self.tail.covers(key)))

@@ -28,9 +28,9 @@ pub trait Snapshot: Send + Sync {
     /// Stops whoever needed a row that cannot be read, since any answer could be wrong.
     fn give_up(&self, error: io::Error) -> !;
 
-    /// Calls `read` with each number below `count`, on several threads if that is faster.
-    fn run_reads(&self, count: usize, read: &(dyn Fn(usize) + Sync)) {
-        (0..count).for_each(read);
+    /// Calls `job` with each number below `count`, perhaps on several threads. Each must be worth waking one.
+    fn run_jobs(&self, count: usize, job: &(dyn Fn(usize) + Sync)) {
+        (0..count).for_each(job);
     }
 
     /// The most saved rows that any table may keep in memory. Tests lower it.

@@ -1,3 +1,4 @@
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use proptest::prelude::*;
@@ -67,6 +68,7 @@ fn check_key(map: &Map<TestKey, u32>, key: TestKey, expected: &Expected) {
     let group = later.clone().filter(|(found, _)| found.0 == key.0);
     // The second answers are remembered ones.
     for _ in 0..2 {
+        assert_eq!(map.find_once(key).as_deref(), expected.map.get(&key));
         assert_eq!(map.get(key), expected.map.get(&key).copied());
         itertools::assert_equal(map.group(key, |key| key.0), group.clone());
         itertools::assert_equal(map.starting_at(key), later.clone());
@@ -164,4 +166,25 @@ fn a_table_without_its_database_does_not_pass_for_empty() {
     let bytes = postcard::to_stdvec(&saved).unwrap();
     let detached: Owner = postcard::from_bytes(&bytes).unwrap();
     detached.map.get((0, None));
+}
+
+#[test]
+fn a_tail_shrinks_while_the_busy_rows_lie_elsewhere_and_loses_no_row() {
+    const KEPT: u32 = 4_000;
+    let (mut map, mut database) = (Map::default(), MemoryDatabase::new(KEPT as usize));
+    let mut expected = BTreeMap::new();
+    let mut save = |keys: Vec<u32>, value: u8| {
+        let rows = Vec::from_iter(keys.into_iter().map(|key| (key, value)));
+        expected.extend(rows.iter().copied());
+        map.insert_all(rows);
+        let mut saved = database.save(&mut map, Map::<u32, u8>::clone);
+        adopt(&mut map, &mut saved);
+        itertools::assert_equal(map.starting_at(0), expected.clone());
+        let is_in_memory = |key: &&u32| matches!(map.find(**key), Some(Cow::Borrowed(_)));
+        expected.keys().filter(is_in_memory).count() as u32
+    };
+    assert_eq!(save((0..40_000).collect(), 0), KEPT);
+    assert_eq!(save((0..40).collect(), 1), KEPT);
+    assert_eq!(save((0..40_000).step_by(5).collect(), 2), 1_024);
+    assert_eq!(save((39_000..45_000).collect(), 3), KEPT);
 }

@@ -15,7 +15,8 @@ use clap::Parser;
 use tamsin_terminal::{Logging, exit, interrupt, progress};
 
 #[derive(Parser)]
-#[command(version, about, after_help = exit::HELP, max_term_width = 110)]
+#[command(version = tamsin_node::release::description())]
+#[command(about, after_help = exit::HELP, max_term_width = 110)]
 struct Cli {
     #[command(subcommand)]
     command: commands::Command,

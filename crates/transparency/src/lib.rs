@@ -13,5 +13,5 @@ mod tree;
 pub use hash::{Hash, leaf_hash};
 pub use head::Head;
 pub use note::{NoteKey, signed_note, tlog_proof};
-pub use roster::{Roster, RosterProof};
+pub use roster::{Growth, Roster, RosterProof};
 pub use tree::{Branch, Tree, root_of, verify_consistency, verify_inclusion};

@@ -9,6 +9,7 @@ use tamsin_protocol::holding::{Checksum, Corrections, Load, RowHash};
 use tamsin_protocol::{Holding, Pseudonym};
 use tamsin_records::{Encounter, Series, Stay};
 use tamsin_store::{AsOf, Chart, Entry, Exported, Frame, Secret, Sent, StayRefusal, date_key};
+use tamsin_tables::{PART_ROWS, on_threads};
 
 use crate::duplicates::Duplicate;
 use crate::error::Error;
@@ -369,10 +370,12 @@ impl Loader {
                     scheduler.await_room()?;
                 }
                 let _turn = self.turn.lock();
-                let merged = portion
-                    .iter()
-                    .filter_map(|patient| self.merge(resources, patient, mode, as_of).transpose());
-                let written = merged
+                // The patients are distinct, so no merge reads what another changes.
+                let shared_rows = rows.min(resources.threads * PART_ROWS);
+                let merged = on_threads(&portion, shared_rows, |patient| {
+                    self.merge(resources, patient, mode, as_of)
+                });
+                let written = (merged.into_iter().filter_map(Result::transpose))
                     .collect::<Result<Vec<_>, _>>()
                     .and_then(|merged| write(resources, scheduler, merged, mode, &mut loaded));
                 // Even a portion that fails may have found damage, or left bytes to clear away.

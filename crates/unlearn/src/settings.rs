@@ -22,7 +22,7 @@ pub struct Settings {
     /// The secrets of the hospitals that this one succeeds. The ids of the stays that they erased are
     /// keyed with these.
     pub former_secrets: Vec<[u8; 32]>,
-    /// How many shards may train at once.
+    /// How many shards may train at once, and how many threads may share a large load.
     pub threads: usize,
     /// Which checkpoints to keep; by default the fewest that the learner allows.
     pub checkpoints: Option<Keep>,

@@ -1,6 +1,6 @@
 //! A checkpoint of a learner that runs in workers: its own state, and the model that it exported.
 
-use tamsin_learn::Error;
+use tamsin_learn::{Error, Trace};
 
 use crate::process::Origin;
 
@@ -32,7 +32,9 @@ impl<'a> Checkpoint<'a> {
 
     pub fn decode(bytes: &'a [u8]) -> Result<Self, Error> {
         let decode = || {
-            let (rows, rest) = bytes.strip_prefix(FORMAT)?.split_first_chunk()?;
+            let (rows, rest) = Trace::skip(bytes)
+                .strip_prefix(FORMAT)?
+                .split_first_chunk()?;
             let (has_seen_sepsis, rest) = rest.split_first()?;
             let (state_bytes, rest) = rest.split_first_chunk()?;
             let (state, export) =

@@ -72,6 +72,10 @@ pub struct Identity {
     /// worker does.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub hold_out: bool,
+    /// Whether checkpoints have a [`Trace`](tamsin_learn::Trace) of those patients. Earlier model specs
+    /// lack it, and keep their bits.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub trace_held_out: bool,
     /// The layout that suits it.
     pub layout: Layout,
     /// A hash for each of the learner's source files, and a version for each library.
@@ -122,6 +126,7 @@ impl Identity {
     fn settings(&self, hold_out: bool) -> String {
         let identity = Self {
             hold_out,
+            trace_held_out: hold_out,
             ..self.clone()
         };
         toml::to_string(&identity).expect("plain values and tables of them are valid TOML")

@@ -149,6 +149,7 @@ mod tests {
             shared: false,
             monotone: false,
             hold_out: false,
+            trace_held_out: false,
             layout: Layout::BASE,
             fingerprint: BTreeMap::new(),
             sample: SampleModel::default(),

@@ -53,7 +53,7 @@ pub struct Ray {
     /// ends with each boot.
     // Off by default. It gains the use of such nodes, which was not measured. It is off because no
     // erasure reaches records that were swapped to a disk. Turn it on only if swap cannot be turned
-    // off and is encrypted in that way. No journal entry is about it alone; journal/ray.md says why
+    // off and is encrypted in that way. No journal entry is about it alone; journal/decisions/ray.md says why
     // no disk of Ray's may hold a record.
     #[serde(default)]
     pub allow_swap: bool,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tamsin_learn::blend::Blending;
 use tamsin_learn::ensemble::AtHome;
 use tamsin_learn::features::Features;
-use tamsin_learn::{Combiner, Error, Examiner, Flaw, Learner, Run, Seed, Tally, ensemble};
+use tamsin_learn::{Combiner, Error, Examiner, Flaw, Learner, Run, Seed, Tally, Trace, ensemble};
 use tamsin_protocol::{Budget, Digest, ModelSpec, Part};
 
 use crate::checkpoint::Checkpoint;
@@ -24,6 +24,7 @@ pub struct WorkerLearner {
     identity: Digest,
     member_cost: Budget,
     may_hold_out: bool,
+    traces_held_out: bool,
     pool: Arc<Pool>,
     form: Form,
 }
@@ -34,6 +35,7 @@ impl WorkerLearner {
         let wanted = Identity::in_spec(spec)?;
         let form = Form::new(&wanted, &features);
         let (member_cost, may_hold_out) = (wanted.sample.cost, wanted.hold_out);
+        let traces_held_out = wanted.trace_held_out;
         let code_version = match wanted.fingerprint.contains_key("tamsin.sklearn") {
             true => SKLEARN_CODE_VERSION,
             false => CODE_VERSION,
@@ -45,6 +47,7 @@ impl WorkerLearner {
             identity: Digest::of(code_version, &[&spec.trained().0, bits[0], bits[1]]),
             member_cost,
             may_hold_out,
+            traces_held_out,
             pool: Arc::new(pool),
             form,
         })
@@ -75,7 +78,8 @@ impl Learner for WorkerLearner {
 
     fn run(&self, slices: u32) -> Box<dyn Run> {
         let pool = Arc::clone(&self.pool);
-        Box::new(WorkerRun::new(pool, self.form.clone(), slices))
+        let trace = self.traces_held_out.then(Trace::default);
+        Box::new(WorkerRun::new(pool, self.form.clone(), slices, trace))
     }
 
     fn cluster_capacity(&self) -> Option<usize> {

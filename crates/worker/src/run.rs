@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tamsin_learn::{Error, Run, Seed, Stop};
+use tamsin_learn::{Error, Run, Seed, Stop, Trace};
 use tamsin_protocol::Pseudonym;
 use tamsin_records::Row;
 
@@ -37,10 +37,12 @@ pub struct WorkerRun {
     patients: BTreeSet<Pseudonym>,
     /// Taken from the pool only once there are rows to train.
     worker: Option<Lease>,
+    /// Of the stays that are held out, if the model spec asks for one.
+    trace: Option<Trace>,
 }
 
 impl WorkerRun {
-    pub fn new(pool: Arc<Pool>, form: Form, slices: u32) -> Self {
+    pub fn new(pool: Arc<Pool>, form: Form, slices: u32, trace: Option<Trace>) -> Self {
         Self {
             pool,
             form,
@@ -51,6 +53,7 @@ impl WorkerRun {
             sent: 0,
             patients: BTreeSet::new(),
             worker: None,
+            trace,
         }
     }
 
@@ -127,15 +130,22 @@ impl Run for WorkerRun {
         }
     }
 
+    fn note_held_out(&mut self, stay: &[Row]) {
+        if let Some(trace) = &mut self.trace {
+            trace.add(stay);
+        }
+    }
+
     fn attribute(&mut self, patients: &mut dyn Iterator<Item = Pseudonym>) {
         self.patients.extend(patients);
     }
 
     fn train(&mut self, checkpoint: Vec<u8>, seed: Seed, stop: &Stop) -> Result<Vec<u8>, Error> {
         let before = Checkpoint::decode(&checkpoint)?;
+        let trace = self.trace.unwrap_or_default();
         if self.newest_rows == 0 {
             self.release_if_done();
-            return Ok(checkpoint);
+            return Ok(trace.put_before(before.encode()));
         }
         let step = Step {
             origin: before.origin(),
@@ -152,7 +162,7 @@ impl Run for WorkerRun {
             state: &state,
             export: &export,
         };
-        Ok(after.encode())
+        Ok(trace.put_before(after.encode()))
     }
 }
 

@@ -25,6 +25,8 @@ from tamsin.lists import ErasureList
 from tamsin.reach import HospitalShare, ListReach
 from tamsin.registry import Departure, ListDifference, Registry
 
+__version__ = "0.2.0"
+
 __all__ = [
     "Addendum",
     "ApprovalRequired",

@@ -27,12 +27,13 @@ from tamsin import machine, seccomp
 # Further places where the operator lets a worker write, separated by colons. No erasure reaches them.
 # That is why there are none by default. They let a library run that insists on its own folder, or a worker
 # on a kernel that cannot confine it; that gain was not measured. Name only places in memory, or "/" if you
-# confine the worker yourself. See journal/confining-a-worker.md.
+# confine the worker yourself. See journal/decisions/confining-a-worker.md.
 WRITABLE = "TAMSIN_WRITABLE"
 
 _MEMORY = Path("/dev/shm")
 _PREFIX = "tamsin-scratch-"
-# These are opened for writing, and keep nothing. CUDA names its threads through /proc.
+# These are opened for writing, and keep nothing. CUDA names its threads through /proc, and opens those files
+# with O_TRUNC. If that is refused, it finds no GPU.
 _DEVICES = ["dev/null", "dev/zero", "dev/nvidia*", "dev/kfd", "dev/dri", "dev/dxg", "dev/accel", "proc"]
 
 # From linux/landlock.h and linux/prctl.h. The system calls have these numbers on every architecture.
@@ -207,7 +208,8 @@ def confine(scratch: Scratch) -> None:
     writing = _WRITE_FILE | _REMOVE_OR_MAKE | _REFER * (version >= 2) | _TRUNCATE * (version >= 3)
     ruleset = machine.call("syscall", _CREATE_RULESET, struct.pack("=Q", writing), 8, 0)
     devices = [path for pattern in _DEVICES for path in Path("/").glob(pattern)]
-    for path, rights in [(path, writing) for path in folders] + [(path, _WRITE_FILE) for path in devices]:
+    opening = writing & (_WRITE_FILE | _TRUNCATE)
+    for path, rights in [(path, writing) for path in folders] + [(path, opening) for path in devices]:
         place = os.open(path, os.O_PATH)
         machine.call("syscall", _ADD_RULE, ruleset, _PATH_BENEATH, struct.pack("=Qi", rights, place), 0)
         os.close(place)

@@ -26,7 +26,7 @@ _OWN_FILES = [
 # every federation that upgrades. After a change that alters no sound checkpoint, the new hash goes here, and stands
 # for the first that was released.
 _TRAINS_ALIKE = {
-    "94ca49d8921da16082c4d089179557b2fad5e18469d9c28be5710d2318089a9c": (
+    "0bd36f7281edbf7e23988943768b3475f23166a82a4abc62018c322843f1e81c": (
         "8dcde9350d21798cccaca50cd8f7cf781914fbdb63a04fd3e0e8f13d6595a11a"
     ),
     "9c4b0d2a03c5f4526881e057184ae90e2924e38456f9e746c926324f72a33afe": (

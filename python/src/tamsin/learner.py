@@ -68,7 +68,7 @@ class Learner(ABC):
     # members at home was not measured. It is off because only feed-forward networks can be checked before
     # another hospital runs them, and each adds to every prediction: a GRU from each of 80 shards would take
     # some 30 ms. Turn it on for a small network, if a hospital's own records are too few. See
-    # journal/a-runtime-for-trees-and-sequences.md.
+    # journal/decisions/a-runtime-for-trees-and-sequences.md.
     shared: ClassVar[bool] = False
     """Whether every hospital serves this hospital's models. If not, they never leave it.
 
@@ -77,7 +77,7 @@ class Learner(ABC):
     # Off by default. With it the learner is shown the inputs that have a direction, such as lactate; what
     # that gains a learner was not measured. It is off because most learners cannot promise that risk never
     # falls as such an input rises. Turn it on if yours is constrained to that, as boosted trees can be. See
-    # journal/members-in-place-of-sums.md and journal/one-budget.md.
+    # journal/decisions/members-in-place-of-sums.md and journal/decisions/one-budget.md.
     monotone: ClassVar[bool] = False
     """Whether its models keep `Slice.directions`. If not, or if shared, the inputs that have one are always 0."""
     window: ClassVar[int | None] = None

@@ -14,6 +14,8 @@ SPARE_STAYS = 256
 # Each made-up slice after the first has this many more.
 STAYS_A_SLICE = 64
 MADE_UP_HOURS_MIN = 16
+# So many rows stay in the processor's cache while their hidden inputs are cleared.
+ROWS_AT_ONCE = 512
 
 
 class Column:
@@ -54,7 +56,7 @@ class Shard:
         self.rows = 0
         self.start = 0
 
-    def append(self, arrow: bytes) -> Self:
+    def append(self, arrow: bytearray) -> Self:
         import numpy
         import pyarrow.ipc
 
@@ -62,15 +64,17 @@ class Shard:
         self.inputs = batch.schema.metadata[b"names"].decode().split("\n")
         codes = batch.schema.metadata[b"directions"].decode().split("\n")
         self.directions = [int(code) if code in self.shown else 0 for code in codes]
-        inputs = batch["inputs"].values.to_numpy().reshape(-1, len(codes)).copy()
+        inputs = batch["inputs"].values.to_numpy().reshape(-1, len(codes))
         probe = batch.schema.metadata[b"probe"].split()
         self.probe = numpy.array(probe, numpy.float32).reshape(-1, len(codes))
         self.hidden = [code not in self.shown for code in codes]
-        for rows in (inputs, self.probe):
+        self.probe[:, self.hidden] = 0
+        for first in range(0, len(inputs), ROWS_AT_ONCE):
+            rows = inputs[first : first + ROWS_AT_ONCE].copy()
             rows[:, self.hidden] = 0
+            self.columns[0].append(rows)
         stays = batch["stay"].to_numpy() + self.stays
-        arrays = inputs, batch["label"].to_numpy(), stays
-        for column, array in zip(self.columns, arrays, strict=True):
+        for column, array in zip(self.columns[1:], (batch["label"].to_numpy(), stays), strict=True):
             column.append(array.astype(column.dtype, copy=False))
         self.stays = int(stays[-1]) + 1
         self.start, self.rows = self.rows, self.rows + len(batch)

@@ -2,11 +2,12 @@
 
 import contextlib
 import fcntl
+import io
 import json
 import os
 import struct
 from collections.abc import Callable, Iterator
-from typing import Any, BinaryIO, TypeVar
+from typing import Any, BinaryIO, TypeVar, cast
 
 T = TypeVar("T")
 
@@ -23,24 +24,24 @@ WORKING = encode({"pulse": "working"})
 ALIVE = encode({"pulse": "alive"})
 
 
-def receive(stream: BinaryIO) -> tuple[dict[str, Any], bytes, bytes] | None:
+def receive(stream: BinaryIO) -> tuple[dict[str, Any], bytes, bytearray] | None:
     """The next request, or None once the site has gone."""
     try:
         header, state, payload = [_read(stream, *LENGTH.unpack(_read(stream, LENGTH.size))) for _ in range(3)]
     except EOFError:
         return None
-    return json.loads(header), state, payload
+    return json.loads(header), bytes(state), payload
 
 
-def _read(stream: BinaryIO, count: int) -> bytes:
-    """Exactly `count` bytes, even from a stream that has no buffer."""
-    chunks = []
-    while count:
-        if not (chunk := stream.read(min(count, CHUNK_BYTES))):
+def _read(stream: BinaryIO, count: int) -> bytearray:
+    """Exactly `count` bytes, even from a stream that has no buffer. They are read straight into their place."""
+    field = bytearray(count)
+    rest = memoryview(field)
+    while rest:
+        if not (filled := cast(io.RawIOBase, stream).readinto(rest)):
             raise EOFError
-        chunks.append(chunk)
-        count -= len(chunk)
-    return b"".join(chunks)
+        rest = rest[filled:]
+    return field
 
 
 class Replies:

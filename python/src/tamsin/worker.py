@@ -178,7 +178,7 @@ class Trainer:
         self.shard = Shard(kind.monotone)
         self.rehearsed: Learner | None = None
 
-    def train(self, request: dict[str, Any], state: bytes, arrow: bytes) -> tuple[bytes, bytes]:
+    def train(self, request: dict[str, Any], state: bytes, arrow: bytearray) -> tuple[bytes, bytes]:
         if state.startswith(NO_STATE):
             return state, withheld(state.removeprefix(NO_STATE).decode())
         shard = Shard(self.kind.monotone).append(arrow) if request["do"] == "sample" else self.shard

@@ -3,7 +3,7 @@ Bob's records at another hospital leave the model, until an officer cancels the 
 
 It breaks promise 59 (a token can do only what its role allows).
 The cause is promise 66, which sets aside all that a draft would erase, whoever sent its link. A true link looks just the same.
-It would be right to leave Bob in the model only if that promise made an exception; see journal/a-feed-knows-only-its-charts.md.
+It would be right to leave Bob in the model only if that promise made an exception; see journal/decisions/a-feed-knows-only-its-charts.md.
 Release d5d8d780 has it too. With `control`, the feed links Anna's own number."""
 
 import sys

@@ -3,7 +3,7 @@ Anna's erasure takes Berta's records too, for good and with no draft.
 
 It breaks promise 38 (nobody else is erased).
 The cause is that two charts of different hospitals count as one person's if their number, sex and date of birth agree. These two look just like a true match.
-Only a draft for every match would spare her; see journal/whose-number-is-it.md.
+Only a draft for every match would spare her; see journal/decisions/whose-number-is-it.md.
 Release d5d8d780 has it too. With `control`, the charts state their order of birth."""
 
 import sys

@@ -55,7 +55,7 @@ def check() -> str:
         page.get_by_role("button", name=f"Request {request['id']}").click()
         page.get_by_role("button", name="Download certificate").click()
         c.until("another file or error", lambda: outcomes() >= 2)
-        page.get_by_role("button", name="Print").click()
+        page.get_by_role("button", name="Print for the patient's file").click()
         c.until("the press has ended", lambda: not page.locator("[aria-busy]").count())
         is_printed = page.locator("iframe").count() > 0
         wrong = [file.suggested_filename for file in downloads if file.path().read_bytes() == PAGE]

@@ -1,7 +1,7 @@
 """A founder never starts, loses its folder with its keys, and is removed. The erasure of another hospital's patient is fenced and waits for that founder for good.
 
 It breaks promise 52.
-The cause is that only a hospital's own signature can say whom it holds (journal/limits-without-a-fix.md).
+The cause is that only a hospital's own signature can say whom it holds (journal/reviews/limits-without-a-fix.md).
 It would be right for the erasure to complete.
 
 With `control`, the hospital still has its keys, and starts once."""

@@ -2,7 +2,7 @@
 One hospital returns, and predicts nothing until another is back or an operator runs `tamsin recover --nothing-restored`.
 With two hospitals that breaks promise 20 (the others serve while one is dead), and with three promise 73 (predictions go on without the keepers).
 Cause: the hub cannot tell this from having been resumed from a snapshot (crates/hub-rules/src/recovery/continuity.rs).
-Right: the hospital serves. No design that we know does so and keeps promise 16; see journal/a-hub-that-is-resumed.md.
+Right: the hospital serves. No design that we know does so and keeps promise 16; see journal/decisions/a-hub-that-is-resumed.md.
 With `control`, a second hospital returns too."""
 
 import signal

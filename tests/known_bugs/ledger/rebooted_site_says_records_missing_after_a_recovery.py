@@ -1,7 +1,7 @@
 """The hub loses its disk while a site's machine is rebooted. After the recovery the site says `records_missing`, although it has every record.
 
 It is a false alarm under promise 33, which only a write-off ends.
-The cause is that a machine which starts from a snapshot of its disk looks just the same (journal/limits-without-a-fix.md).
+The cause is that a machine which starts from a snapshot of its disk looks just the same (journal/reviews/limits-without-a-fix.md).
 It would be right to raise no alarm.
 
 With `control`, only the site's process restarts."""

@@ -21,6 +21,7 @@ mod promises;
 mod report;
 mod scenario;
 mod traffic;
+pub mod ward;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -70,11 +71,11 @@ pub struct Settings {
     pub held_out: u32,
     /// Whether to poll for the states of erasures even where a lookup could wait for them. Polling
     /// slows the leading hub, so turn it on only to compare with a release whose lookups cannot
-    /// wait. journal/timing-without-polling.md has the difference.
+    /// wait. journal/decisions/timing-without-polling.md has the difference.
     pub poll: bool,
     /// Whether a storm gets a receipt and a status for each erasure even where the site could take it as
     /// one list. That is slower, so turn it on only to time those routes, or to compare with a release that
-    /// has no lists. journal/a-list-is-one-object.md has the difference.
+    /// has no lists. journal/decisions/a-list-is-one-object.md has the difference.
     pub no_lists: bool,
     /// How long any one step may take.
     pub patience: Duration,

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::{Duration, Instant};
 
+use anyhow::Result;
 use serde::Serialize;
 use tamsin_testbed::{Carried, Cluster, Conditions};
 
@@ -93,12 +94,14 @@ impl From<Conditions> for NetworkSetting {
 /// From a scenario's first request to its last completion.
 #[derive(Serialize)]
 pub(super) struct NetworkUse {
-    /// The hub that sent the most.
+    /// The hub that led at the end.
     leader: String,
     leader_sent_mb: f64,
     leader_received_mb: f64,
     /// This goes on until the sites have settled, so it shows what was merely put off.
     leader_sent_until_settled_mb: f64,
+    /// The other hubs carry a large version's bases.
+    other_hubs_sent_mb: f64,
     all_sent_mb: f64,
     packets: u64,
     lost_packets: u64,
@@ -106,12 +109,24 @@ pub(super) struct NetworkUse {
 }
 
 impl NetworkUse {
-    pub(super) fn of(began: &Meters, ended: &Meters, settled: &Meters) -> Option<Self> {
+    /// Call it once the sites have settled. There is nothing to report without `--network`.
+    pub(super) async fn measure(
+        cluster: Option<&Cluster>,
+        began: &Meters,
+        ended: &Meters,
+    ) -> Result<Option<Self>> {
+        let settled = Meters::read(cluster);
+        let Some(cluster) = cluster.filter(|cluster| cluster.network().is_some()) else {
+            return Ok(None);
+        };
+        Ok(Self::of(&cluster.leader().await?, began, ended, &settled))
+    }
+
+    fn of(leader: &str, began: &Meters, ended: &Meters, settled: &Meters) -> Option<Self> {
         let sent = |link: &Carried| link.sent_bytes;
-        let hubs = ended
+        let other_hubs = ended
             .since(began, sent)
-            .filter(|(name, _)| name.starts_with("hub"));
-        let (leader, _) = hubs.max_by_key(|&(_, bytes)| bytes)?;
+            .filter(|&(name, _)| name.starts_with("hub") && name != leader);
         let total = |counter| -> u64 { ended.since(began, counter).map(|(_, count)| count).sum() };
         let packets = total(|link| link.packets);
         Some(Self {
@@ -119,6 +134,7 @@ impl NetworkUse {
             leader_sent_mb: ended.mb_since(began, leader, sent)?,
             leader_received_mb: ended.mb_since(began, leader, |link| link.received_bytes)?,
             leader_sent_until_settled_mb: settled.mb_since(began, leader, sent)?,
+            other_hubs_sent_mb: other_hubs.map(|(_, bytes)| bytes).sum::<u64>() as f64 / 1e6,
             all_sent_mb: total(sent) as f64 / 1e6,
             packets,
             lost_packets: total(|link| link.lost_packets),

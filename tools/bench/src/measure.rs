@@ -1,7 +1,7 @@
 //! Running one scenario, and what is measured meanwhile.
 
 use std::cell::Cell;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
 use futures_util::{TryStreamExt, stream};
@@ -106,6 +106,7 @@ impl ScenarioRun<'_> {
         sleep(MARGIN).await;
 
         let (cpu_before, meters_before) = (bench.cpu(), Meters::read(bench.cluster));
+        let began_unix_s = SystemTime::UNIX_EPOCH.elapsed()?.as_secs_f64();
         let (began, over) = (Instant::now(), &Cell::new(false));
         let erase = async {
             let (lists, faults) = try_join!(self.erase(&traffic), self.inflict_faults())?;
@@ -122,7 +123,7 @@ impl ScenarioRun<'_> {
         sleep_until((ended + MARGIN).into()).await;
         let samples = traffic.stop().await?;
         let after = bench.settle().await?;
-        let network = NetworkUse::of(&meters_before, &meters_ended, &Meters::read(bench.cluster));
+        let network = NetworkUse::measure(bench.cluster, &meters_before, &meters_ended).await?;
 
         for list in &lists {
             self.erasures.check_list(&bench.sites[0], list).await?;
@@ -153,6 +154,7 @@ impl ScenarioRun<'_> {
             erasures: timelines.len(),
             holders: self.erasures.patients.iter().map(Held::holders).sum(),
             shards_touched: by_shard(self.erasures.patients).len(),
+            began_unix_s,
             seconds: (ended - began).as_secs_f64(),
             acknowledged_ms: waits(&timelines, |timeline| Some(timeline.accepted)),
             fenced_ms: waits(&timelines, |timeline| timeline.fenced),

@@ -12,7 +12,7 @@ use super::census::{Held, placements};
 use super::promises::{Promise, Violations};
 
 const STAYS_A_REQUEST: usize = 10_000;
-const HOSPITALS_AT_ONCE: usize = 16;
+const HOSPITALS_AT_ONCE: usize = 64;
 
 /// One hospital's patients.
 struct Ward<'a> {
@@ -29,27 +29,24 @@ pub(super) async fn check(
     violations: &Violations,
 ) -> Result<()> {
     let namesakes = namesakes(population, erased, left);
+    let [erased, left] = [erased, left].map(|all| by_hospital(all, sites.len()));
     let check_hospital = async |(hospital, site): (usize, &Client)| {
         let ward = Ward {
             population,
             hospital,
             site,
         };
-        let here = |all: &[Held]| {
-            let held = all.iter().filter(|held| held.is_at(hospital));
-            Vec::from_iter(held.map(|held| held.patient))
-        };
-        let (erased, left) = (here(erased), here(left));
-        for is_held in ward.holds(&erased).await? {
+        let (erased, left) = (&erased[hospital], &left[hospital]);
+        for is_held in ward.holds(erased).await? {
             violations.unless(!is_held, Promise::CompleteMeansGone);
         }
-        for loaded in ward.send_again(&erased).await? {
+        for loaded in ward.send_again(erased).await? {
             violations.unless(
                 loaded.stored + loaded.unchanged == 0,
                 Promise::ErasedMeansSuppressed,
             );
         }
-        for is_held in ward.holds(&left).await? {
+        for is_held in ward.holds(left).await? {
             violations.unless(is_held, Promise::NoStrangerErased);
         }
         let strangers = namesakes.range((hospital, 0)..(hospital + 1, 0));
@@ -67,6 +64,16 @@ pub(super) async fn check(
         .buffer_unordered(HOSPITALS_AT_ONCE)
         .try_collect()
         .await
+}
+
+fn by_hospital(all: &[Held], hospitals: usize) -> Vec<Vec<u32>> {
+    let mut patients = vec![Vec::new(); hospitals];
+    for held in all {
+        for places in held.places.chunk_by(|a, b| a.0 == b.0) {
+            patients[places[0].0].push(held.patient);
+        }
+    }
+    patients
 }
 
 /// For each erased id, a stranger who has the same number elsewhere, by hospital.

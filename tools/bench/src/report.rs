@@ -112,6 +112,8 @@ pub(super) struct Outcome {
     /// Summed over the patients. Two runs did the same work only if this agrees.
     pub holders: usize,
     pub shards_touched: usize,
+    /// On this machine's clock, to find the scenario in the nodes' logs.
+    pub began_unix_s: f64,
     pub seconds: f64,
     pub acknowledged_ms: Option<Spread>,
     pub fenced_ms: Option<Spread>,

@@ -6,6 +6,7 @@ mod chaos;
 mod history;
 mod program;
 mod simulate;
+mod ward;
 
 use std::process::ExitCode;
 
@@ -27,6 +28,7 @@ enum Command {
     Chaos(chaos::Args),
     History(history::Args),
     Simulate(simulate::Args),
+    Ward(ward::Args),
 }
 
 fn main() -> ExitCode {
@@ -36,6 +38,7 @@ fn main() -> ExitCode {
         Command::Chaos(args) => chaos::run(args),
         Command::History(args) => history::run(args),
         Command::Simulate(args) => simulate::run(args),
+        Command::Ward(args) => ward::run(args),
     })
 }
 

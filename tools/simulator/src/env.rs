@@ -42,6 +42,8 @@ pub(crate) enum Event {
     Hub(Process, hub::Input),
     Site(Process, site::Input),
     Ledger(Process, ledger::Request),
+    /// A site that stutters freezes again, unless this time has come.
+    Stutter(usize, Millis),
     Client,
     Fault,
     Operator,
@@ -70,6 +72,8 @@ pub(crate) struct Env<'t> {
     pub restored: Vec<bool>,
     /// By hub: whether its next start stands for being resumed from a snapshot of its memory.
     pub is_resumed: Vec<bool>,
+    /// By hub: until when its disk is slow.
+    pub slow_until: Vec<Millis>,
     /// Whether the hubs' witnesses can vouch for the ledger.
     pub is_intact: bool,
     /// Whether the faults and the clients are gone, and people now decide all that has waited for them.
@@ -96,6 +100,7 @@ impl<'t> Env<'t> {
             // etcd. Those that run etcd themselves, as in the other seeds, do not go by a stamp.
             restored: vec![scenario.hubs == 1 || scenario.seed.is_multiple_of(2); scenario.hubs],
             is_resumed: vec![false; scenario.hubs],
+            slow_until: vec![0; scenario.hubs],
             is_intact: true,
             is_deciding_all: false,
             linked_lists: Vec::new(),
@@ -151,6 +156,15 @@ impl<'t> Env<'t> {
                 // The old serial keeps each link's messages in order.
                 self.agenda.insert((paused_until, serial), event);
             }
+        }
+    }
+
+    /// What the disk of this hub adds to each of its writes.
+    pub fn delay_ms(&self, hub: usize) -> Millis {
+        if self.now < self.slow_until[hub] {
+            300
+        } else {
+            0
         }
     }
 

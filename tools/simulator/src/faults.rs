@@ -67,6 +67,10 @@ pub enum Fault {
     ChangeLease,
     /// As [`Self::RollBackUnseen`], but the hubs come back with their memory, and so make no survey.
     ResumeHubs,
+    /// A hub's disk turns slow, most often the leader's.
+    SlowHub,
+    /// A site freezes for seconds again and again, and runs for a moment in between.
+    StutterSite,
 }
 
 impl Fault {
@@ -130,6 +134,8 @@ impl World<'_> {
             Fault::CrashAll => self.nodes().for_each(|node| self.crash(node, until)),
             Fault::PauseHub => self.pause(Node::Hub(hub), until),
             Fault::PauseSite => self.pause(Node::Site(site), until),
+            Fault::SlowHub => self.env.slow_until[hub] = until,
+            Fault::StutterSite => self.stutter(site, until),
             Fault::PartitionHub => (0..sites)
                 .filter(|_| some())
                 .for_each(|site| self.block(site, hub, ways, until)),
@@ -202,6 +208,15 @@ impl World<'_> {
         self.env.sever(node, abruptly);
         let restart = until + self.env.dice.span(500);
         self.env.at(restart, Event::Start(node));
+    }
+
+    pub(crate) fn stutter(&mut self, site: usize, until: Millis) {
+        let wakes_at = self.env.now + self.env.dice.within(2_000..=4_000);
+        if wakes_at <= until {
+            self.pause(Node::Site(site), wakes_at);
+            let again_at = wakes_at + self.env.dice.within(200..=1_200);
+            self.env.at(again_at, Event::Stutter(site, until));
+        }
     }
 
     fn pause(&mut self, node: Node, until: Millis) {

@@ -1,6 +1,6 @@
 //! Drives a production [`Hub`] as its daemon does.
 
-use tamsin_hub_rules::{Hub, LinkId, Output, Settings, Write};
+use tamsin_hub_rules::{Hub, LinkId, Output, Rival, Settings, Shelf, Write};
 use tamsin_protocol::{
     Allowance, Answer, Entry, LogIndex, Millis, Precautions, Query, Reply, ToHub, ToSite,
 };
@@ -41,6 +41,7 @@ pub(crate) enum Input {
 pub(crate) struct HubProcess {
     process: Process,
     hub: Hub,
+    shelf: Shelf,
     database: Option<Database>,
     /// The log index that the read in flight starts after.
     reading: Option<LogIndex>,
@@ -79,12 +80,14 @@ impl HubProcess {
             may_have_run_before: env.oracle.rolled_back,
             ..Precautions::default()
         });
+        hub.list_covers_from(env.scenario.lists_covers.then_some(0));
         if std::mem::take(&mut env.is_resumed[usize::from(index) - 1]) {
             (0..16).for_each(|heartbeat| hub.observe(env.clock(process.node), &[], heartbeat));
         }
         Self {
             process,
             hub,
+            shelf: Shelf::default(),
             database: Database::for_seed(env.scenario.seed),
             reading: None,
             writing: None,
@@ -108,6 +111,16 @@ impl HubProcess {
             Input::Wake => {}
             Input::Stop(successor) => self.hub.resign(successor),
             Input::Connect(link, site) => self.hub.connect(link, site_key(site)),
+            Input::Message(link, message)
+                if env.network.carries(link) && Shelf::takes(&message) =>
+            {
+                env.note(format_args!("{node:?} gets on {link}: {message:?}"));
+                let site = env.network.site_at(link).expect("a link has a site");
+                let answer = self
+                    .shelf
+                    .receive(now, crate::oracle::site_id(site), message);
+                answer.into_iter().for_each(|it| env.send_to_site(link, it));
+            }
             Input::Message(link, message) if env.network.carries(link) => {
                 env.note(format_args!("{node:?} gets on {link}: {message:?}"));
                 self.has_met_witness |= matches!(message, ToHub::Hello(_))
@@ -171,7 +184,11 @@ impl HubProcess {
                 Write::Touch(_) => 0,
             };
             (self.is_slow, self.touching) = (length_ms > 0, None);
-            let arrival = env.now + length_ms + env.dice.span(latency_ms);
+            let delay_ms = match node {
+                Node::Hub(hub) => env.delay_ms(hub),
+                Node::Site(_) => 0,
+            };
+            let arrival = env.now + length_ms + delay_ms + env.dice.span(latency_ms);
             env.at(
                 arrival,
                 Event::Ledger(self.process, Request::Write { attempt, write }),
@@ -205,6 +222,8 @@ impl HubProcess {
 
     fn tick(&mut self, env: &mut Env, now: Millis) {
         env.at(env.now + TICK_MS, Event::Hub(self.process, Input::Tick));
+        self.shelf.tidy(now, self.hub.state());
+        self.compare_delays(env, now);
         if self
             .writing
             .take_if(|(_, since)| now >= *since + GIVE_UP_MS)
@@ -239,13 +258,30 @@ impl HubProcess {
         }
     }
 
+    /// The others' reports may be wrong: those that are down or cut off still look quick.
+    fn compare_delays(&mut self, env: &Env, now: Millis) {
+        let Node::Hub(own) = self.process.node else {
+            unreachable!("this is a hub")
+        };
+        let rivals = (0..env.scenario.hubs).filter(|&hub| hub != own);
+        let rivals = Vec::from_iter(rivals.map(|hub| Rival {
+            hub: hub as u8 + 1,
+            delay_ms: env.delay_ms(hub),
+            sites_linked: u32::MAX,
+        }));
+        self.hub.compare_delays(now, env.delay_ms(own), &rivals);
+    }
+
     fn carry_out(&mut self, env: &mut Env, output: Output) {
         match output {
             Output::Send(_, ToSite::Decision(Ok(admitted))) => {
                 env.at(env.now, Event::Admitted(admitted.site))
             }
             Output::Send(link, message) => {
-                if matches!(message, ToSite::Grant { .. }) {
+                if let ToSite::Grant { lease_ms, .. } = message {
+                    let is_brief =
+                        lease_ms == 1_000 && self.hub.state().granted_lease_ms() > lease_ms;
+                    env.counts.brief_leases += u64::from(is_brief);
                     env.oracle.hub_grants_lease();
                 }
                 if matches!(message, ToSite::Welcome(_))

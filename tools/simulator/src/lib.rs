@@ -20,6 +20,7 @@ mod engine;
 mod env;
 mod faults;
 mod governing;
+mod handovers;
 mod hub;
 mod inspector;
 mod keepers;
@@ -53,7 +54,7 @@ pub use oracle::Violation;
 pub use patients::Patients;
 pub use persons::LinkViolation;
 pub use reprieves::FIRST_REPRIEVES_SEED;
-pub use scenario::{FIRST_CHARTS_SEED, FIRST_KEEPERS_SEED, Scenario};
+pub use scenario::{FIRST_CHARTS_SEED, FIRST_KEEPERS_SEED, FIRST_SHELVES_SEED, Scenario};
 pub use stays::{FIRST_STAYS_SEED, REPRIEVES_AND_STAYS_SEEDS};
 use world::World;
 
@@ -78,6 +79,10 @@ pub struct Counts {
     pub starts_by_keepers: u64,
     /// Times that a site served a version before all its members had arrived.
     pub partial_versions: u64,
+    /// Covers that sites collected from hubs that did not lead.
+    pub collected_covers: u64,
+    /// Versions that a site gave up, because some of their covers did not come.
+    pub missed_versions: u64,
     /// Hospitals that joined.
     pub admissions: u64,
     /// Changes that took the approval of several hospitals.
@@ -118,6 +123,8 @@ pub struct Counts {
     pub restarts_in_place: u64,
     /// Leaders that gave up their office.
     pub resignations: u64,
+    /// Leases of one second, where the hospitals have agreed on longer ones.
+    pub brief_leases: u64,
     /// Changes of the lease that settled.
     pub lease_changes: u64,
     /// Fences that were written while leases of an earlier, greater length may have been running.
@@ -130,6 +137,8 @@ pub struct Counts {
     pub writes_beside_a_touch: u64,
     /// Contributions with a member that served while it was retrained.
     pub reprieved_members: u64,
+    /// Contributions that waited for a replay in a handover, and had all their members.
+    pub handovers: u64,
     /// Frames that were rewritten without an erased stay.
     pub removed_stays: u64,
     /// Times that the hubs came back with their memory, on a ledger that had lost entries.
@@ -151,6 +160,8 @@ impl std::ops::AddAssign for Counts {
         self.replaced_keepers += other.replaced_keepers;
         self.starts_by_keepers += other.starts_by_keepers;
         self.partial_versions += other.partial_versions;
+        self.collected_covers += other.collected_covers;
+        self.missed_versions += other.missed_versions;
         self.admissions += other.admissions;
         self.joint_decisions += other.joint_decisions;
         self.contests += other.contests;
@@ -170,12 +181,14 @@ impl std::ops::AddAssign for Counts {
         self.farewells += other.farewells;
         self.restarts_in_place += other.restarts_in_place;
         self.resignations += other.resignations;
+        self.brief_leases += other.brief_leases;
         self.lease_changes += other.lease_changes;
         self.fences_after_shortening += other.fences_after_shortening;
         self.fence_holds += other.fence_holds;
         self.returned_fences += other.returned_fences;
         self.writes_beside_a_touch += other.writes_beside_a_touch;
         self.reprieved_members += other.reprieved_members;
+        self.handovers += other.handovers;
         self.removed_stays += other.removed_stays;
         self.resumptions += other.resumptions;
         self.completed_after_decisions += other.completed_after_decisions;
@@ -197,7 +210,7 @@ pub struct Failure {
 
 /// Runs one scenario, and hands `trace` a line for each thing that happens.
 pub fn run(scenario: Scenario, trace: Option<&mut dyn FnMut(String)>) -> Result<Counts, Failure> {
-    let seed = scenario.seed;
+    let seed = scenario.seed + u64::from(scenario.lists_covers) * FIRST_SHELVES_SEED;
     let mut world = World::new(scenario, trace.map(|trace| trace as _));
     let ending = catch_unwind(AssertUnwindSafe(|| world.run())).unwrap_or(Err(Violation::Panic));
     ending.map_err(|violation| Failure {

@@ -160,7 +160,7 @@ impl Env<'_> {
     pub fn send_to_site(&mut self, link: LinkId, message: ToSite) {
         let may_be_long = matches!(
             message,
-            ToSite::Welcome(_) | ToSite::Version { .. } | ToSite::Pieces(_)
+            ToSite::Welcome(_) | ToSite::Version { .. } | ToSite::Pieces(_) | ToSite::Covers(_)
         );
         let cargo = Cargo::of(&message, may_be_long);
         self.transmit(link, Way::ToSite, cargo, |site| {

@@ -19,6 +19,9 @@ const SITES_MAX: usize = 12;
 pub const FIRST_KEEPERS_SEED: u64 = 100_000_000;
 /// The seeds from this one on have charts with typing errors and shared numbers instead.
 pub const FIRST_CHARTS_SEED: u64 = 200_000_000;
+/// The seeds from this one on repeat the scenarios from seed 0 on, with covers collected from the hubs
+/// that do not lead.
+pub const FIRST_SHELVES_SEED: u64 = 10_000_000_000;
 pub(crate) const ORIGIN: &str = "simulation";
 
 /// What is simulated. Times are the longest of their kind; each instance is drawn at random.
@@ -58,6 +61,8 @@ pub struct Scenario {
     pub narrow: bool,
     /// Whether many requests are lists, in any order and with patients named twice. No seed has this by itself.
     pub lists: bool,
+    /// Whether every version lists its covers, as only a large federation's would.
+    pub lists_covers: bool,
     /// A disk write or a prediction.
     pub brief_work_ms: Millis,
     /// A retrain.
@@ -79,6 +84,12 @@ pub struct Scenario {
 impl Scenario {
     /// The scenario that a seed stands for.
     pub fn of(seed: u64) -> Self {
+        if let Some(plain) = seed.checked_sub(FIRST_SHELVES_SEED) {
+            return Self {
+                lists_covers: true,
+                ..Self::of(plain % FIRST_SHELVES_SEED)
+            };
+        }
         if LEASES_SEEDS.contains(&seed) {
             return Self::about_leases(seed);
         } else if REPRIEVES_SEEDS.contains(&seed) {
@@ -110,6 +121,7 @@ impl Scenario {
             latency_ms: dice.pick(&[2, 40, 150]),
             narrow: false,
             lists: false,
+            lists_covers: false,
             brief_work_ms: dice.pick(&[2, 50, 1_500]),
             training_ms: dice.pick(&[10, 500, 3_000, 14_000]),
             drift_permille: 25,

@@ -268,16 +268,22 @@ impl SiteProcess {
             .filter(|(_, link)| link.is_none())
         {
             *link = env.dial(self.index, hub);
+            if link.is_some() {
+                self.site.linked(hub as u8 + 1);
+            }
         }
     }
 
     fn receive(&mut self, env: &mut Env, link: LinkId, message: ToSite) {
-        if !env.network.carries(link) || !self.links.contains(&Some(link)) {
+        let Some(hub) = self.hub_at(link).filter(|_| env.network.carries(link)) else {
             return;
-        }
+        };
         let node = self.process.node;
         env.note(format_args!("{node:?} gets on {link}: {message:?}"));
-        if self.greeted_by == Some(link) {
+        if let ToSite::Covers(covers) = message {
+            env.counts.collected_covers += covers.len() as u64;
+            self.site.receive_covers(hub, covers);
+        } else if self.greeted_by == Some(link) {
             env.counts.farewells += u64::from(message == ToSite::Farewell);
             let lost = self.check_welcome(env, link, &message);
             self.site.receive(env.clock(node), message, &self.engine);
@@ -289,8 +295,15 @@ impl SiteProcess {
                 .into_iter()
                 .for_each(|old| self.drop_link(env, old));
             self.greeted_by = Some(link);
+            self.site.unlinked(hub);
             self.site.greeted();
         }
+    }
+
+    /// The number of the hub at the other end of `link`, unless the site has dropped that.
+    fn hub_at(&self, link: LinkId) -> Option<u8> {
+        let place = self.links.iter().position(|&it| it == Some(link))?;
+        Some(place as u8 + 1)
     }
 
     /// Checks that the site makes the ledger's own roster of a welcome. Returns the patients whose
@@ -339,6 +352,9 @@ impl SiteProcess {
 
     fn drop_link(&mut self, env: &mut Env, link: LinkId) {
         env.close(link);
+        if let Some(hub) = self.hub_at(link) {
+            self.site.unlinked(hub);
+        }
         self.links
             .iter_mut()
             .for_each(|slot| _ = slot.take_if(|id| *id == link));
@@ -442,6 +458,7 @@ impl SiteProcess {
                     let long = lists.iter().filter(|list| list.pseudonyms().len() > 1);
                     env.counts.returned_lists += long.count() as u64;
                 }
+                env.counts.missed_versions += u64::from(matches!(message, ToHub::Missed { .. }));
                 if matches!(message, ToHub::Ask { .. } | ToHub::Offer { .. }) {
                     env.oracle.takes_part(self.index, disk);
                 }
@@ -449,6 +466,11 @@ impl SiteProcess {
                     .into_iter()
                     .zip([message])
                     .for_each(|(link, message)| env.send_to_hub(link, message));
+            }
+            Output::SendTo(hub, message) => {
+                if let Some(link) = self.links[usize::from(hub) - 1] {
+                    env.send_to_hub(link, message);
+                }
             }
             Output::Hangup => self
                 .greeted_by
@@ -496,7 +518,11 @@ impl SiteProcess {
                 self.soon(env, brief_work_ms, Input::Saved);
             }
             Output::Follow(plans) => self.engine.follow(env, disk, Some(plans)),
-            Output::Erase { batch, pseudonyms } => self.engine.erase(disk, batch, pseudonyms),
+            Output::Erase {
+                batch,
+                pseudonyms,
+                handover_ms,
+            } => self.engine.erase(disk, batch, pseudonyms, handover_ms),
             Output::Compare(patients) => {
                 self.soon(env, env.scenario.brief_work_ms, Input::Compare(patients))
             }

@@ -166,6 +166,7 @@ impl<'t> World<'t> {
                 process.handle(env, &mut self.disks[site], input);
             }
             Event::Exit(process, until) => self.exit(process, until),
+            Event::Stutter(site, until) => self.stutter(site, until),
             Event::Admitted(site) => self.admit(site),
             Event::Ledger(from, request) => {
                 let length = self.ledger.entries().len();

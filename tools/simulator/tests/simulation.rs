@@ -6,7 +6,8 @@ use std::ops::Range;
 
 use tamsin_simulator::{
     Counts, FIRST_CHARTS_SEED, FIRST_KEEPERS_SEED, FIRST_LEASES_SEED, FIRST_REPRIEVES_SEED,
-    FIRST_STAYS_SEED, Fault, REPRIEVES_AND_STAYS_SEEDS, Scenario, Violation, run, run_seeds,
+    FIRST_SHELVES_SEED, FIRST_STAYS_SEED, Fault, REPRIEVES_AND_STAYS_SEEDS, Scenario, Violation,
+    run, run_seeds,
 };
 
 fn run_all(seeds: Range<u64>) -> Counts {
@@ -134,6 +135,12 @@ fn clean_stops_and_changes_of_the_lease_keep_every_promise() {
 }
 
 #[test]
+fn members_are_handed_over_and_never_for_too_long() {
+    let counts = run_all(20_000..20_300);
+    assert!(counts.handovers > 50, "{counts:?}");
+}
+
+#[test]
 fn members_that_serve_while_retraining_keep_every_promise() {
     let counts = run_all(FIRST_REPRIEVES_SEED + 9_000..FIRST_REPRIEVES_SEED + 11_000);
     assert!(
@@ -178,7 +185,7 @@ fn passing_read_errors_hide_no_erased_patient_of_a_backup() {
     }
 }
 
-/// Seeds from 10,000 have links. The last two found `journal/held_back_request_forgets_its_link.md`.
+/// Seeds from 10,000 have links. The last two found `journal/bugs/held_back_request_forgets_its_link.md`.
 #[test]
 fn leases_that_overtake_long_messages_and_slow_entries_keep_every_promise() {
     for seed in (0..300).chain(10_000..10_300).chain([12_948, 17_761]) {
@@ -191,6 +198,27 @@ fn leases_that_overtake_long_messages_and_slow_entries_keep_every_promise() {
             panic!("{failure}");
         }
     }
+}
+
+#[test]
+fn slow_leaders_and_sites_that_stutter_keep_every_promise() {
+    let mut counts = Counts::default();
+    for seed in 500..700 {
+        let mut scenario = Scenario {
+            lease_ms: 5_000,
+            duration_ms: 30_000,
+            fault_ms: 20_000,
+            always_serving: false,
+            ..Scenario::of(seed)
+        };
+        scenario.faults.truncate(seed as usize % 3);
+        scenario.faults.extend([Fault::SlowHub, Fault::StutterSite]);
+        counts += run(scenario, None).unwrap_or_else(|failure| panic!("{failure}"));
+    }
+    assert!(
+        counts.resignations > 50 && counts.brief_leases > 50,
+        "{counts:?}"
+    );
 }
 
 #[test]
@@ -221,6 +249,26 @@ fn lists_that_name_patients_twice_keep_every_promise_through_crashes_and_lost_le
     }
     assert!(
         counts.returned_lists > 200 && counts.recoveries > 50 && counts.takeovers > 500,
+        "{counts:?}"
+    );
+}
+
+#[test]
+fn covers_that_are_collected_from_the_other_hubs_keep_every_promise() {
+    let mut counts = run_all(FIRST_SHELVES_SEED..FIRST_SHELVES_SEED + 2_000);
+    for first in [FIRST_KEEPERS_SEED, FIRST_LEASES_SEED, FIRST_REPRIEVES_SEED] {
+        counts += run_all(FIRST_SHELVES_SEED + first..FIRST_SHELVES_SEED + first + 300);
+    }
+    for seed in FIRST_SHELVES_SEED..FIRST_SHELVES_SEED + 200 {
+        let scenario = Scenario {
+            narrow: true,
+            always_serving: false,
+            ..Scenario::of(seed)
+        };
+        counts += run(scenario, None).unwrap_or_else(|failure| panic!("{failure}"));
+    }
+    assert!(
+        counts.collected_covers > 20_000 && counts.missed_versions > 1_000,
         "{counts:?}"
     );
 }
@@ -352,8 +400,8 @@ fn disks_that_are_lost_around_a_recovery_are_missed() {
     }
 }
 
-/// They found `journal/unaware_newcomer_is_awaited.md`, `journal/rot_with_a_lost_confirmation.md` and
-/// two cases of `journal/held_back_request_forgets_its_link.md`. The last restores a backup that
+/// They found `journal/bugs/unaware_newcomer_is_awaited.md`, `journal/bugs/rot_with_a_lost_confirmation.md` and
+/// two cases of `journal/bugs/held_back_request_forgets_its_link.md`. The last restores a backup that
 /// has torn frames.
 #[test]
 fn seeds_that_once_failed_keep_every_promise() {

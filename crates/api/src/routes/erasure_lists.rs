@@ -11,7 +11,7 @@ use serde::Deserialize;
 use tamsin_client::shapes::State::{Accepted, Complete, Fenced};
 use tamsin_client::shapes::{DEADLINE_MS, EraseRequest, ErasureList, Erasures, IDS_MAX, Timestamp};
 use tamsin_office::{ListId, SentList};
-use tamsin_protocol::{DRAFTS_NAMED_MAX, ErasureStatus, Finding, Pseudonym, Stage};
+use tamsin_protocol::{DRAFTS_NAMED_MAX, ErasureStatus, Finding, Stage, StatusList};
 use utoipa::IntoParams;
 
 use super::asking::{Taken, take};
@@ -69,8 +69,14 @@ pub async fn erasure_list(
     Params(options): Params<Options>,
 ) -> Result<Json<ErasureList>> {
     let (id, list) = find(&app, &id).await?;
-    let found = look_up(&app, &pass, list.patients.asked(), &options).await?;
-    Ok(Json(progress(id, list, found.iter().map(Option::as_ref))))
+    let ids = list.patients.asked();
+    pass.lane.widen(&pass.room, ids.len() * ITEM_BYTES).await?;
+    let parts = app.site.lookup_lists(ids, options.wait()).await?;
+    let found = Vec::from_iter(parts.iter().flat_map(StatusList::unnamed));
+    if found.contains(&None) {
+        require_every_member_heard(&app).await?;
+    }
+    Ok(Json(progress(id, list, found.into_iter())))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -108,7 +114,11 @@ pub async fn erasures_of_list(
     let page = rest[..limit.min(rest.len())].to_vec();
     // A wait must not hold a long list in memory for the sake of a short page.
     drop(list);
-    let found = look_up(&app, &pass, &page, &options).await?;
+    pass.lane.widen(&pass.room, page.len() * ITEM_BYTES).await?;
+    let found = app.site.lookup_after(page, options.wait()).await?;
+    if found.contains(&None) {
+        require_every_member_heard(&app).await?;
+    }
     erasures::in_full(app, &pass, found).await
 }
 
@@ -116,20 +126,6 @@ async fn find(app: &App, id: &str) -> Result<(ListId, SentList)> {
     app.deposits.ensure_fetched().await?;
     let found = (id.parse().ok()).and_then(|id| Some((id, app.office.sent_list(id)?)));
     found.ok_or(Refusal::Unknown("list"))
-}
-
-async fn look_up(
-    app: &App,
-    pass: &Pass,
-    ids: &[Pseudonym],
-    options: &Options,
-) -> Result<Vec<Option<ErasureStatus>>> {
-    pass.lane.widen(&pass.room, ids.len() * ITEM_BYTES).await?;
-    let found = app.site.lookup_after(ids.to_vec(), options.wait()).await?;
-    if found.contains(&None) {
-        require_every_member_heard(app).await?;
-    }
-    Ok(found)
 }
 
 /// Counts the `statuses` of a list's rows.

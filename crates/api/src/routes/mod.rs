@@ -1,6 +1,7 @@
 //! Every route of a site, and who may call it.
 
 mod asking;
+mod bedside;
 mod cds;
 mod charts;
 mod decisions;
@@ -11,6 +12,7 @@ mod export;
 mod export_lines;
 mod inputs;
 mod lease;
+mod letter;
 mod lineage;
 mod links;
 mod lists;
@@ -34,7 +36,7 @@ mod systems;
 mod trail;
 mod workers;
 
-use tamsin_node::access::Role::{Admin, Audit, Erase, Index, Load, Predict};
+use tamsin_node::access::Role::{Admin, Audit, Erase, Index, Load, Predict, Ward};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -42,7 +44,7 @@ use crate::app::App;
 use crate::lane::Lane;
 
 /// Any valid token.
-const ANYONE: &[tamsin_node::access::Role] = &[Predict, Load, Index, Erase, Audit];
+const ANYONE: &[tamsin_node::access::Role] = &[Predict, Load, Index, Erase, Audit, Ward];
 
 /// A lane for these roles that takes so many requests at a time, and its routes.
 macro_rules! lane {
@@ -58,6 +60,7 @@ pub fn lanes() -> Vec<(Lane, OpenApiRouter<App>)> {
         lane!(&[Predict], 2048 => predict::predict, cds::sepsis_risk),
         lane!(&[Predict], 64 => predict::predict_batch),
         lane!(&[Load], 256 => records::load, records::load_stays, systems::use_systems),
+        lane!(&[Load], 4 => bedside::look_up_inpatients),
         lane!(&[Load, Index, Erase], 256 => links::link, charts::assert_charts, links::withdraw),
         // A storm may come as thousands of single requests, each waiting to be complete.
         lane!(&[Erase], 8192 => asking::erase, erasure_lists::send_erasure_list),
@@ -80,7 +83,7 @@ pub fn lanes() -> Vec<(Lane, OpenApiRouter<App>)> {
         lane!(&[Erase, Audit], 16 => registries::list_registries, registries::list_departures),
         lane!(&[Admin], 16 => members::invite, members::remove, systems::declare),
         lane!(&[Erase, Audit], 256 =>
-            proof::certificate, proof::printable, proof::holders,
+            proof::certificate, proof::printable, proof::holders, letter::letter,
             proof::head, proof::entry, proof::keys
         ),
         lane!(&[Erase, Audit], 16 => proof::certificates),

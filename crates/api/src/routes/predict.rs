@@ -59,6 +59,7 @@ pub async fn assess(app: App, mut stay: Vec<Row>, explain: bool) -> Result<Predi
             .or_else(|refusal| standby::predict(&app, &stay, drivers).ok_or(refusal))?;
         let of_stay = warnings::of_stay(&stay, &doubts, &app.columns);
         prediction.warnings.splice(..0, of_stay);
+        prediction.alert_threshold = explain.then(|| app.site.config().alert_threshold());
         Ok(prediction)
     };
     if long {
@@ -80,6 +81,7 @@ fn ask_federation(
     let (Vote { risk, abstentions }, drivers) = served.value;
     require_known(&[risk])?;
     let extent = served.extent.without(abstentions)?;
+    app.drift.observe(stay, risk);
     let partial = extent
         .is_partial()
         .then(|| warnings::of_partial_model(extent));
@@ -89,6 +91,7 @@ fn ask_federation(
         shards_serving: extent.shards_serving.into(),
         shards_total: extent.shards_total.into(),
         drivers,
+        alert_threshold: None,
         warnings: partial
             .into_iter()
             .chain(warnings::of_no_sepsis(extent))

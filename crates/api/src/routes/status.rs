@@ -1,5 +1,6 @@
 //! How this site and the network are doing.
 
+use std::sync::PoisonError;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -120,6 +121,11 @@ async fn status_of(app: &App) -> Result<Status> {
     Ok(Status {
         registry_departures: registries.iter().map(|registry| registry.departures).sum(),
         workers_away,
+        release: tamsin_node::release::description().into(),
+        hubs_unreachable: status.hubs_unreachable,
+        webhook_trouble: (app.webhook_trouble.lock())
+            .unwrap_or_else(PoisonError::into_inner)
+            .clone(),
         drafts_overdue: waits_ms
             .iter()
             .filter(|&&wait_ms| wait_ms >= DEADLINE_MS)
@@ -147,6 +153,7 @@ async fn status_of(app: &App) -> Result<Status> {
         checkpoint_bytes: engine.checkpoint_bytes,
         hubs_voting: status.hubs_voting,
         lease_ms: status.lease_ms,
+        alert_threshold: Some(app.site.config().alert_threshold()),
         leader: status.leader.map(|hub| format!("hub-{hub}")),
         refusal: status.refusal.map(|refusal| refusal.to_string()),
         trouble,
@@ -291,14 +298,16 @@ pub async fn scrape(State(app): State<App>) -> Result<Scrape> {
     scrape.gauge("checkpoint_bytes", "Their size", status.checkpoint_bytes);
     scrape.gauge(
         "webhook_failing",
-        "Whether a webhook is being retried",
-        app.webhook_failing.load(Ordering::Relaxed),
+        "Whether the receiver of the webhook does not take what is due",
+        status.webhook_trouble.is_some(),
     );
     scrape.counter(
         "rows_trained",
         "Records fed to the learner",
         status.rows_trained,
     );
+    scrape.certificates(config.tls.expires_at(), None);
+    app.drift.report(&mut scrape, &app.columns);
     scrape.requests(&app.requests);
     Ok(scrape)
 }
@@ -380,6 +389,7 @@ fn site_overview(standing: &Standing, name: Option<&HospitalName>) -> SiteOvervi
         },
         erasures_owed: standing.owed,
         over_quota: standing.over_quota,
+        lagging: standing.lagging,
         roster: match (standing.roster_known, standing.unheard) {
             (true, _) => RosterState::Known,
             (_, true) => RosterState::Unconfirmed,

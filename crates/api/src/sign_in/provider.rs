@@ -1,5 +1,4 @@
-//! The site's side of the authorization code flow. The `openidconnect` crate checks the ID
-//! token's signature, issuer, audience, expiry and nonce. It leaves the authorized party to us.
+//! The site's side of the authorization code flow.
 //!
 //! The provider's metadata and keys are fetched for each sign-in, and at no other time. People sign
 //! in seldom, and so a key that is rotated or withdrawn takes effect at once, with no cache to go
@@ -7,21 +6,19 @@
 
 use std::io;
 use std::path::Path;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use axum::http;
-use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
-use futures_util::TryFutureExt;
 use futures_util::future::BoxFuture;
 use http_body_util::{BodyExt, Limited};
 use openidconnect::core::{
-    CoreAuthenticationFlow, CoreClient, CoreClientAuthMethod, CoreIdTokenClaims,
-    CoreProviderMetadata,
+    CoreAuthenticationFlow, CoreClient, CoreClientAuthMethod, CoreProviderMetadata,
 };
 use openidconnect::{
     AsyncHttpClient, AuthType, AuthorizationCode, ClientId, ClientSecret, CsrfToken,
     EndpointMaybeSet, EndpointNotSet, EndpointSet, HttpRequest, HttpResponse, IssuerUrl, Nonce,
-    PkceCodeChallenge, PkceCodeVerifier, RedirectUrl, RequestTokenError, Scope, TokenResponse,
+    PkceCodeChallenge, PkceCodeVerifier, RedirectUrl, RequestTokenError, Scope,
 };
 use reqwest::Url;
 use serde_json::Value;
@@ -31,7 +28,8 @@ use tokio::time::timeout;
 
 use super::attempt::Attempt;
 use super::failure::Failure;
-use crate::outbound;
+use super::id_token::{self, Expected};
+use crate::outbound::{self, causes};
 
 /// Anybody can make the site call its provider, so the calls are few at a time and small.
 const CALLS_MAX: usize = 16;
@@ -83,7 +81,7 @@ impl Provider {
 
     /// The provider's page for this attempt.
     pub async fn page(&self, attempt: &Attempt<'_>) -> Result<Url, Failure> {
-        let client = self.discover().await?;
+        let client = self.client(self.discover().await?);
         let (state, nonce) = (CsrfToken::new(attempt.state()), Nonce::new(attempt.nonce()));
         let verifier = PkceCodeVerifier::new(attempt.verifier());
         let mut request = client
@@ -104,50 +102,49 @@ impl Provider {
 
     /// Trades the code that the browser brought back for the verified claims of an ID token.
     pub async fn redeem(&self, attempt: &Attempt<'_>, code: String) -> Result<Value, Failure> {
-        let client = self.discover().await?;
-        let tokens = client
+        let metadata = self.discover().await?;
+        let exchange = Exchange {
+            provider: self,
+            id_token: OnceLock::new(),
+        };
+        self.client(metadata.clone())
             .exchange_code(AuthorizationCode::new(code))
             .map_err(|error| Failure::Unreachable(causes(&error)))?
             .set_pkce_verifier(PkceCodeVerifier::new(attempt.verifier()))
-            .request_async(self)
+            .request_async(&exchange)
             .await
             .map_err(|error| match error {
                 RequestTokenError::Request(error) => Failure::Unreachable(causes(&error)),
                 error => Failure::Unconfirmed(causes(&error)),
             })?;
-        let id_token = (tokens.id_token())
+        let token = (exchange.id_token.get())
             .ok_or_else(|| Failure::Unconfirmed("it sent no ID token".into()))?;
-        let verifier = client
-            .id_token_verifier()
-            .set_other_audience_verifier_fn(|_| true);
-        let claims = id_token
-            .claims(&verifier, &Nonce::new(attempt.nonce()))
-            .map_err(|error| Failure::Unconfirmed(causes(&error)))?;
-        if !is_issued_to(claims, &self.settings.client_id) {
-            let cause = "its ID token may have been issued to another client: `azp` must be this \
-                         site's client_id, and must be present if there are further audiences";
-            return Err(Failure::Unconfirmed(cause.into()));
-        }
-        // The library keeps only the claims that it was compiled to know, and the settings may name
-        // any.
-        payload(&id_token.to_string())
-            .ok_or_else(|| Failure::Unconfirmed("its ID token is malformed".into()))
+        let expected = Expected {
+            provider: &metadata,
+            client_id: &self.settings.client_id,
+            secret: self.secret.as_ref(),
+            nonce: Nonce::new(attempt.nonce()),
+        };
+        id_token::verify(token, &expected).map_err(Failure::Unconfirmed)
     }
 
-    async fn discover(&self) -> Result<Client, Failure> {
-        let metadata = CoreProviderMetadata::discover_async(self.issuer.clone(), self)
+    async fn discover(&self) -> Result<CoreProviderMetadata, Failure> {
+        CoreProviderMetadata::discover_async(self.issuer.clone(), self)
             .await
-            .map_err(|error| Failure::Unreachable(causes(&error)))?;
+            .map_err(|error| Failure::Unreachable(causes(&error)))
+    }
+
+    fn client(&self, metadata: CoreProviderMetadata) -> Client {
         let takes_basic = (metadata.token_endpoint_auth_methods_supported())
             .is_none_or(|methods| methods.contains(&CoreClientAuthMethod::ClientSecretBasic));
         let id = ClientId::new(self.settings.client_id.clone());
         let client = CoreClient::from_provider_metadata(metadata, id, self.secret.clone())
             .set_redirect_uri(self.callback.clone());
-        Ok(if takes_basic {
+        if takes_basic {
             client
         } else {
             client.set_auth_type(AuthType::RequestBody)
-        })
+        }
     }
 
     async fn send(&self, request: HttpRequest) -> io::Result<HttpResponse> {
@@ -174,43 +171,35 @@ impl<'a> AsyncHttpClient<'a> for Provider {
     type Future = BoxFuture<'a, io::Result<HttpResponse>>;
 
     fn call(&'a self, request: HttpRequest) -> Self::Future {
-        Box::pin(self.send(request).map_ok(without_lifetime))
+        Box::pin(self.send(request))
     }
 }
 
-/// Some providers write the access token's lifetime as text, which the library refuses. The site does
-/// not use that token, and the ID token has an expiry of its own.
-fn without_lifetime(reply: HttpResponse) -> HttpResponse {
-    reply.map(|body| match serde_json::from_slice(&body) {
-        Ok(Value::Object(mut fields)) => {
-            fields.remove("expires_in");
-            Value::Object(fields).to_string().into_bytes()
-        }
-        _ => body,
-    })
+/// The call that redeems a code. It keeps two fields of the reply from the library, which would refuse
+/// some providers' forms of them: the ID token, and the lifetime of the access token, which the site
+/// does not use.
+struct Exchange<'a> {
+    provider: &'a Provider,
+    id_token: OnceLock<String>,
 }
 
-/// A token may name further audiences, such as the client's project. Any of those might have asked
-/// for it, so it must then say that this client did.
-fn is_issued_to(claims: &CoreIdTokenClaims, client_id: &str) -> bool {
-    match claims.authorized_party() {
-        Some(party) => party.as_str() == client_id,
-        None => claims
-            .audiences()
-            .iter()
-            .all(|audience| audience.as_str() == client_id),
-    }
-}
+impl<'a> AsyncHttpClient<'a> for Exchange<'_> {
+    type Error = io::Error;
+    type Future = BoxFuture<'a, io::Result<HttpResponse>>;
 
-fn payload(id_token: &str) -> Option<Value> {
-    let encoded = id_token.split('.').nth(1)?;
-    serde_json::from_slice(&BASE64_URL_SAFE_NO_PAD.decode(encoded).ok()?).ok()
-}
-
-/// The library's own messages say little ("Request failed") without the errors beneath them.
-fn causes(error: &dyn std::error::Error) -> String {
-    match error.source() {
-        Some(source) => format!("{error}: {}", causes(source)),
-        None => error.to_string(),
+    fn call(&'a self, request: HttpRequest) -> Self::Future {
+        Box::pin(async {
+            let reply = self.provider.send(request).await?;
+            Ok(reply.map(|body| match serde_json::from_slice(&body) {
+                Ok(Value::Object(mut fields)) => {
+                    fields.remove("expires_in");
+                    if let Some(Value::String(token)) = fields.remove("id_token") {
+                        _ = self.id_token.set(token);
+                    }
+                    Value::Object(fields).to_string().into_bytes()
+                }
+                _ => body,
+            }))
+        })
     }
 }

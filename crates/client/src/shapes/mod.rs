@@ -2,6 +2,7 @@
 //! from here.
 
 mod addenda;
+mod bedside;
 mod decisions;
 mod erasure_lists;
 mod export;
@@ -30,6 +31,7 @@ use tamsin_protocol::{Digest, Finding, HospitalName, Pseudonym, ShardId, Stage};
 use utoipa::ToSchema;
 
 pub use self::addenda::Addendum;
+pub use self::bedside::*;
 pub use self::decisions::*;
 pub use self::erasure_lists::*;
 pub use self::export::*;
@@ -122,9 +124,19 @@ pub struct Prediction {
     /// What moved the risk, largest first. Only with `?explain=true`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub drivers: Option<Vec<Driver>>,
+    /// The risk at and above which this hospital alerts. Only with `?explain=true`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub alert_threshold: Option<f64>,
     /// Why the risk is doubtful. Absent if nothing is known against it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub warnings: Vec<Warning>,
+}
+
+impl Prediction {
+    /// Whether the risk has reached the hospital's threshold, if the reply names that threshold.
+    pub fn is_alert(&self) -> Option<bool> {
+        self.alert_threshold.map(|threshold| self.risk >= threshold)
+    }
 }
 
 /// The most rows that one warning lists.
@@ -576,6 +588,15 @@ pub struct Status {
     pub name: Option<String>,
     /// The names of all hospitals that have one, by site.
     pub names: std::collections::BTreeMap<String, String>,
+    /// The site's version and formats, as `tamsin --version` prints them.
+    #[serde(default)]
+    pub release: String,
+    /// The hubs that the site has failed to reach for some seconds, each with its address and the cause.
+    #[serde(default)]
+    pub hubs_unreachable: std::collections::BTreeMap<String, String>,
+    /// Why the receiver of the webhook does not take what is due, if it does not.
+    #[serde(default)]
+    pub webhook_trouble: Option<String>,
     /// Whether the federation's model would answer a prediction now.
     pub serving: bool,
     /// The standby model, which answers while `serving` is false. It is null if none is installed,
@@ -617,6 +638,9 @@ pub struct Status {
     /// How long the site may serve without hearing from a hub.
     #[serde(default)]
     pub lease_ms: u64,
+    /// The risk at and above which this hospital alerts. A site of an earlier release has none.
+    #[serde(default)]
+    pub alert_threshold: Option<f64>,
     /// The hub that this site is in session with, if any.
     pub leader: Option<String>,
     /// Why the federation's model does not answer, if it does not.

@@ -244,6 +244,10 @@ pub struct SiteOverview {
     /// Whether it has used up a quota of the ledger. Its own status says what that holds up.
     #[serde(default)]
     pub over_quota: bool,
+    /// Whether the hub hears from it, but it does not take up new versions or keeps falling silent. It
+    /// then gets no leases or only brief ones, so that erasures need not wait for it.
+    #[serde(default)]
+    pub lagging: bool,
 }
 
 /// A site's shards, by their part in the newest version.

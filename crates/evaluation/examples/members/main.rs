@@ -6,6 +6,7 @@
 mod accuracy;
 mod crafted;
 mod leak;
+mod subsets;
 #[cfg(test)]
 mod tests;
 mod world;
@@ -53,6 +54,7 @@ enum What {
     Accuracy,
     Crafted,
     Leak,
+    Subsets,
 }
 
 fn main() -> Result<()> {
@@ -69,6 +71,7 @@ fn main() -> Result<()> {
         match args.what {
             What::Accuracy => print(worlds.map(|world| accuracy::measure(&lab, &world)))?,
             What::Crafted => print(worlds.map(|world| crafted::measure(&lab, &world)))?,
+            What::Subsets => print(worlds.map(|world| subsets::measure(&lab, &world)))?,
             What::Leak => leak::report(&args, &lab, &records)?,
         }
     }

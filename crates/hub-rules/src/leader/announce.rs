@@ -9,6 +9,7 @@ use tamsin_protocol::{
     Reply, SignedConfiguration, SignedHead, SiteId, Subject, ToSite,
 };
 use tamsin_state::State;
+use tamsin_tables::{in_parts, on_threads};
 
 use super::{LeaderState, Written};
 use crate::entry_builder::{DeferredReply, LinkReply};
@@ -114,22 +115,23 @@ impl LeaderState {
             }
             return;
         }
-        for (site, requests) in state.erasures().pending_at(log_index) {
+        let (key, pending) = (self.receipt_key, state.erasures().pending_at(log_index));
+        let pending = pending.collect_vec();
+        let count = pending.iter().map(|(_, erased)| erased.len()).sum();
+        let news = on_threads(&pending, count, |(site, erased)| {
+            let requests = erased.iter().map(|&each| state.subject_of(each));
+            let receipts = requests.map(|it| key.issue(it, it.sender_key(membership)));
+            let (companions, orders) = (state.companions_of(erased), state.orders_of(erased));
+            (*site, companions, orders, receipts.collect())
+        });
+        for (site, companions, orders, requests) in news {
             self.slots.assign(now, site, log_index);
             self.tell_new_reprieves(state, outputs, site);
             if let Some(changes) = state.set_aside_changes(site) {
                 self.tell(state, outputs, site, ToSite::SetAside(changes));
             }
-            self.tell_receipts(state, outputs, site, state.companions_of(&requests));
-            self.tell_receipts(state, outputs, site, state.orders_of(&requests));
-            let requests = requests
-                .iter()
-                .map(|&request| state.subject_of(request))
-                .map(|request| {
-                    self.receipt_key
-                        .issue(request, request.sender_key(membership))
-                })
-                .collect();
+            self.tell_receipts(state, outputs, site, companions);
+            self.tell_receipts(state, outputs, site, orders);
             self.tell(
                 state,
                 outputs,
@@ -145,7 +147,7 @@ impl LeaderState {
     fn announce_event(&mut self, written: &Written, outputs: &mut Vec<Output>, event: &Event) {
         let Written { state, now, .. } = *written;
         match event {
-            Event::Join(incarnation) => self.leases.grant(*incarnation, now),
+            Event::Join(incarnation) => _ = self.grant(state, now, *incarnation),
             Event::Lapse(incarnation) => self.leases.lapse(*incarnation),
             Event::Publish(_) => self.announce_version(state, outputs, now),
             Event::Admit(_) => {
@@ -161,6 +163,7 @@ impl LeaderState {
                     for pseudonym in attestation.pseudonyms() {
                         session.attesting.remove(&(claim, pseudonym));
                     }
+                    session.attesting.shrink_to(2 * session.attesting.len());
                 }
                 if claim == Claim::Retrained {
                     self.tell(state, outputs, *site, ToSite::Attested(attestation.root));
@@ -251,23 +254,23 @@ impl LeaderState {
                 return self.hand_over_query(state, outputs, now, (link, id, query));
             }
             DeferredReply::Grant(incarnation, asked_at) => {
-                self.leases.grant(incarnation, now);
+                let lease_ms = self.grant(state, now, incarnation);
                 self.tell_if_whole(state, outputs, site);
                 ToSite::Grant {
                     asked_at,
-                    lease_ms: self.slots.reprieves.lease_ms(state, now),
+                    lease_ms,
                     watermark: state.leased_from(),
                     hubs_voting,
                 }
             }
             DeferredReply::Renewal(incarnation, asked_at) => {
-                self.leases.grant(incarnation, now);
+                let lease_ms = self.grant(state, now, incarnation);
                 let watermark = state.watermark();
                 return outputs.push(Output::Send(
                     link,
                     ToSite::Renewal {
                         asked_at,
-                        lease_ms: self.slots.reprieves.lease_ms(state, now),
+                        lease_ms,
                         watermark,
                     },
                 ));
@@ -279,10 +282,13 @@ impl LeaderState {
                 let reply = ToSite::Reply(id, Reply::Done);
                 return self.confirm(state, outputs, now, site, Report::Decision, reply);
             }
-            DeferredReply::Deposited(id) => {
+            DeferredReply::Deposited { id, is_mere_part } => {
                 let member = state.member(site).expect("only sites have sessions");
                 let reply = ToSite::Reply(id, Reply::Answer(Answer::Deposited(member.deposited)));
-                return self.confirm(state, outputs, now, site, Report::Decision, reply);
+                if !is_mere_part {
+                    return self.confirm(state, outputs, now, site, Report::Decision, reply);
+                }
+                reply
             }
             DeferredReply::Statuses(id, pseudonyms) => {
                 self.tell_list_receipts(state, outputs, site, id, &pseudonyms);
@@ -332,14 +338,19 @@ impl LeaderState {
         call: CallId,
         asked: &[Pseudonym],
     ) {
-        let mut linked = Vec::new();
-        let lone = asked.iter().enumerate().filter_map(|(place, &pseudonym)| {
-            let found = state.lone_request(pseudonym);
-            linked.extend(found.is_none().then_some(pseudonym));
-            found.map(|(request, origin)| (place, request, origin))
+        let (key, membership) = (self.receipt_key, state.governance().membership());
+        let parts = in_parts(&asked.iter().enumerate().collect_vec(), |part| {
+            let mut linked = Vec::new();
+            let lone = part.iter().filter_map(|&(place, &pseudonym)| {
+                let found = state.lone_request(pseudonym);
+                linked.extend(found.is_none().then_some(pseudonym));
+                found.map(|(request, origin)| (place, request, origin))
+            });
+            (key.issue_stubs(lone, membership), linked)
         });
-        let stubs = (self.receipt_key).issue_stubs(lone, state.governance().membership());
-        self.tell_receipts(state, outputs, site, state.subjects_for(linked.into_iter()));
+        let (stubs, linked): (Vec<_>, Vec<_>) = parts.into_iter().unzip();
+        let (stubs, linked) = (stubs.concat(), linked.into_iter().flatten());
+        self.tell_receipts(state, outputs, site, state.subjects_for(linked));
         if !stubs.is_empty() {
             self.tell(state, outputs, site, ToSite::Stubs(call, stubs));
         }

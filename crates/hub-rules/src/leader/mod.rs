@@ -2,6 +2,7 @@
 //! the `next_entry`, and once that is written, `announce` it and `welcome` the sites that wait.
 
 mod announce;
+mod bulk;
 mod counts;
 mod gathering;
 mod meanwhile;
@@ -19,17 +20,20 @@ use std::sync::Arc;
 
 use ed25519_dalek::VerifyingKey;
 use tamsin_protocol::{
-    Application, CallId, CopyName, Event, LogIndex, Millis, Precautions, Pseudonym, Query,
-    ReceiptKey, Reply, RosterSnapshot, SignedConfiguration, SignedHead, Signer, SiteId, Subject,
-    ToSite,
+    Application, CallId, CopyName, Event, Incarnation, LogIndex, Millis, Precautions, Pseudonym,
+    Query, ReceiptKey, Reply, RosterSnapshot, SignedConfiguration, SignedHead, Signer, SiteId,
+    Subject, ToSite,
 };
 use tamsin_state::State;
+use tamsin_transparency::Growth;
 
 use super::entry_builder::DeferredReply;
 use super::fan_out::FanOut;
 use super::gathering::Gathering;
 use super::head_proofs::HeadProofs;
+use super::laggards::{BRIEF_LEASE_MS, Laggards};
 use super::leases::Leases;
+use super::listing::Listing;
 use super::output::{LinkId, Output};
 use super::quota::{Quotas, Welcomes};
 use super::recovery::{
@@ -73,11 +77,15 @@ pub(super) struct LeaderState {
     receipt_key: ReceiptKey,
     welcomes: Welcomes,
     leases: Leases,
+    pub(super) laggards: Laggards,
     pub(super) slots: Slots,
     fan_out: FanOut,
+    pub(super) listing: Listing,
     roster_snapshots: RosterSnapshots,
     /// What to say once the write in flight succeeds.
     deferred: Vec<(LinkId, DeferredReply)>,
+    /// Held until the entry is applied, so that its rosters need not work them out again.
+    growths: Vec<Arc<Growth>>,
     /// What to grant once the touch beside that write succeeds. Nothing unless the write is one that
     /// grants leases itself.
     meanwhile: Option<Vec<(LinkId, DeferredReply)>>,
@@ -133,10 +141,13 @@ impl LeaderState {
             receipt_key: settings.receipt_key,
             welcomes: Welcomes::default(),
             leases: Leases::inherit(state, now),
+            laggards: Laggards::default(),
             slots: Slots::new(state, now),
             fan_out: FanOut::default(),
+            listing: Listing::default(),
             roster_snapshots: RosterSnapshots::default(),
             deferred: Vec::new(),
+            growths: Vec::new(),
             meanwhile: None,
             side_touch: None,
             gathering: Gathering::default(),
@@ -197,6 +208,17 @@ impl LeaderState {
         !self.quotas.used_up(site).is_empty()
     }
 
+    /// Notes a lease for this process, and returns how long it may be.
+    fn grant(&mut self, state: &State, now: Millis, incarnation: Incarnation) -> Millis {
+        let lease_ms = self.slots.reprieves.lease_ms(state, now);
+        if lease_ms > BRIEF_LEASE_MS && self.laggards.stutters(now, incarnation.site) {
+            self.leases.grant_briefly(incarnation, now);
+            return BRIEF_LEASE_MS;
+        }
+        self.leases.grant(incarnation, now);
+        lease_ms
+    }
+
     pub(super) fn site_at(&self, link: LinkId) -> Option<SiteId> {
         self.sites.get(&link).copied()
     }
@@ -233,6 +255,7 @@ impl LeaderState {
         if !self.is_trusted(state) {
             self.keeping.continuity.note_doubt(now);
         }
+        self.laggards.review(state, now);
         self.serve_keepers(state, outputs, now);
         self.fan_out.end_overdue_turns(now);
         self.send_versions(state, outputs);

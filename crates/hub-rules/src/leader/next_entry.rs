@@ -6,12 +6,13 @@ use itertools::Itertools;
 use tamsin_protocol::sealing::Sampling;
 use tamsin_protocol::trail_check::TrailStanding;
 use tamsin_protocol::{
-    Call, Denial, Event, Incarnation, Millis, PatientLink, Pseudonym, Query, Reply, SealedCopies,
-    SiteId, Wanted,
+    Call, Denial, Event, Incarnation, LogIndex, Millis, PatientLink, Pseudonym, Query, Reply,
+    SealedCopies, SiteId, Wanted,
 };
 use tamsin_state::{STEP_ERASURES, State};
 
 use super::LeaderState;
+use super::bulk::Bulk;
 use crate::entry_builder::{DeferredReply, EntryBuilder, SHARE_BYTES};
 use crate::quota::Purpose;
 use crate::session::Session;
@@ -34,6 +35,10 @@ const WELCOME_PATIENTS_MAX: usize = crate::roster_transfer::PART_PATIENTS;
 /// No site gets its turn for a version while an entry is being applied. This much of attestations takes
 /// under 100 ms, for which the turns that are under way keep the line busy.
 const ATTESTED_BETWEEN_TURNS_BYTES: usize = 240 << 10;
+
+/// Attestations for this many patients take longer to write and apply than the sites take to sign. So the
+/// version goes ahead, and they join the fence. The keepers then need no copy of the purges alone.
+const ATTESTED_AFTER_VERSION_MIN: usize = 16_384;
 
 impl LeaderState {
     /// The events of the next write, which may be none, or nothing if no write is due.
@@ -124,7 +129,12 @@ impl LeaderState {
                 .events
                 .extend(self.leases.settle(state, now, kept_size));
             entry.take_share(|| self.slots.next_publishing());
-            is_brief = !was_brief && entry.events.iter().any(is_wide_version);
+            let is_held_up = |event: &Event| {
+                matches!(event, Event::Publish(_))
+                    && self.slots.attested_patients() >= ATTESTED_AFTER_VERSION_MIN
+            };
+            let must_hurry = |event| is_wide_version(event) || is_held_up(event);
+            is_brief = !was_brief && entry.events.iter().any(must_hurry);
             if !is_brief {
                 let limit_bytes = match self.fan_out.has_queue() {
                     true => ATTESTED_BETWEEN_TURNS_BYTES,
@@ -191,7 +201,7 @@ impl LeaderState {
         if !state.is_halted() {
             self.add_renewals(state, !trusted || has_queue);
         }
-        self.built_at = now;
+        (self.built_at, self.growths) = (now, entry.growths);
         Some(entry.events)
     }
 
@@ -318,17 +328,20 @@ impl LeaderState {
         // Who goes first changes with each entry, since the last in line may find it full.
         let first = entry.state.last_index() as usize % callers.len().max(1);
         callers.rotate_left(first);
+        callers.sort_by_key(|it| it.passed_over_at.unwrap_or(LogIndex::MAX));
         callers.iter_mut().for_each(|it| it.calls.rewind());
-        let mut bytes = 0;
+        let (mut bytes, mut bulk) = (0, Bulk::default());
         while !callers.is_empty() {
             callers.retain_mut(|session| {
                 let has_room = !entry.sealed && !entry.long.accepts && bytes < SHARE_BYTES;
+                let has_room = has_room && !bulk.passes_over(session, entry.state.last_index());
                 let is_ready = |call: &Call| entry.make_way_for(call);
                 let Some((id, mut call, call_bytes)) =
                     has_room.then(|| session.calls.pop(is_ready)).flatten()
                 else {
                     return false;
                 };
+                bulk.take(entry.state, session, &call);
                 if let Call::RestoreCopies(copies) = &mut call {
                     copies.retain(|sealed| !self.taken_back.contains(&sealed.name));
                 }

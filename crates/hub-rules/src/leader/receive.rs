@@ -81,7 +81,9 @@ impl LeaderState {
             self.evidence.note_trail(site, hello.trail);
             let continuity = &mut self.keeping.continuity;
             continuity.begin_session(now, &hello, preamble.renewing_at.is_some());
-            let session = Session::new(link, &preamble, hello);
+            self.laggards.begin_session(state, now, hello.incarnation);
+            let mut session = Session::new(link, &preamble, hello);
+            (session.renewing_at).take_if(|_| self.laggards.is_stalled(state, now, site));
             self.sessions.insert(site, session);
             return;
         }
@@ -98,6 +100,7 @@ impl LeaderState {
         }
         self.slots.hear(now, site);
         self.keeping.hear(now, site);
+        self.laggards.hear(now, site);
     }
 
     /// Returns whether an honest site could have sent the message.
@@ -115,6 +118,7 @@ impl LeaderState {
             .expect("`sites` lists only live sessions");
         match message {
             ToHub::Hello(_) | ToHub::Ping => true,
+            ToHub::Renew { .. } if self.laggards.is_stalled(state, now, site) => true,
             ToHub::Renew { asked_at } => {
                 session.renewing_at = Some(asked_at);
                 true
@@ -147,7 +151,9 @@ impl LeaderState {
             _ if !session.is_welcomed() => false,
             ToHub::Ask { asked_at } => {
                 let continuity = &mut self.keeping.continuity;
-                if continuity.allows_lease(state, now, session.incarnation, asked_at) {
+                if continuity.allows_lease(state, now, session.incarnation, asked_at)
+                    && !self.laggards.is_stalled(state, now, site)
+                {
                     session.asked_at = Some(asked_at);
                 }
                 true
@@ -158,12 +164,24 @@ impl LeaderState {
             }
             ToHub::Keys(_) | ToHub::Offer { .. } | ToHub::Fetch(_) if !state.belongs(site) => true,
             ToHub::Received(log_index) => {
-                let versions = session.versions.note_received(log_index);
+                let versions = session.versions.note_received(log_index, state.watermark());
                 self.slots.pace.received(now, versions);
                 self.fan_out.note_received(site, log_index);
                 self.tell_version(state, outputs, site);
                 true
             }
+            ToHub::Missed {
+                log_index,
+                mut collected,
+            } => {
+                collected.truncate(state.members().count());
+                let possible = session.versions.note_missed(log_index, collected);
+                self.fan_out.note_received(site, log_index);
+                self.tell_version(state, outputs, site);
+                possible
+            }
+            // These are for the shelf, which takes them before they get here.
+            ToHub::Shelve { .. } | ToHub::Collect(_) => false,
             // This needs no write: a member is named by its bytes, and only a version puts it to use.
             ToHub::Fetch(fetch) => {
                 let pieces = ToSite::Pieces(self.slots.depot.answer(&fetch));
@@ -195,6 +213,7 @@ impl LeaderState {
                     state.contains(&cosigned.head) && cosigned.head.watermark <= state.watermark();
                 if possible {
                     self.leases.cosign(state, session.incarnation, cosigned);
+                    self.laggards.note_signature(site, cosigned.head.watermark);
                 }
                 possible
             }

@@ -1,6 +1,9 @@
 //! Sends each site the newest version, as soon as its link has room, and asks sites for their members.
 
-use tamsin_protocol::{Millis, SiteId, ToSite};
+use std::mem::replace;
+
+use tamsin_protocol::handover::handover_ms;
+use tamsin_protocol::{Millis, ModelSpec, SiteId, ToSite};
 use tamsin_state::State;
 
 use super::LeaderState;
@@ -15,6 +18,13 @@ impl LeaderState {
         outputs: &mut Vec<Output>,
         now: Millis,
     ) {
+        let has_members = state.plans().serving.spec.learner != ModelSpec::BASE_LEARNER;
+        if let Some(written_at) = self.slots.oldest_cleared(state).filter(|_| has_members) {
+            for session in self.sessions.values_mut() {
+                let oldest = session.versions.oldest_cleared_at.get_or_insert(written_at);
+                *oldest = written_at.min(*oldest);
+            }
+        }
         let bytes = self.slots.published(state);
         for (site, _) in state.members() {
             self.tell_version(state, outputs, site);
@@ -45,14 +55,22 @@ impl LeaderState {
             return;
         }
         let session = self.sessions.get_mut(&site);
-        let session = session.filter(|session| session.is_welcomed());
-        let Some(update) =
-            session.and_then(|session| session.versions.next_update(self.slots.current()?))
-        else {
+        let Some(session) = session.filter(|session| session.is_welcomed()) else {
             return;
         };
-        let log_index = update.version.log_index;
-        self.fan_out.note_sent(site, log_index, update.bytes);
+        let (listing, sites) = (self.listing, self.slots.reader_count());
+        if listing.needs_shelves(sites) && !replace(&mut session.versions.is_shelving, true) {
+            outputs.push(Output::Send(session.link, ToSite::UseShelves));
+        }
+        let line_bytes_a_ms = self.slots.pace.line_bytes_a_ms();
+        let is_worth_listing = |bytes| listing.is_worth(sites * bytes, line_bytes_a_ms);
+        let next_update = |relay| session.versions.next_update(relay, is_worth_listing);
+        let Some(update) = self.slots.current().and_then(next_update) else {
+            return;
+        };
+        // The other hubs' lines share what is listed.
+        let bytes = (update.bytes).max(update.listed_bytes / listing.other_hubs.max(1));
+        (self.fan_out).note_sent(site, update.version.log_index, bytes);
         let others = update.keyrings.iter().filter(|(maker, _)| *maker != site);
         let copies: Vec<_> = others
             .map(|(maker, keyring)| (*maker, keyring.copy_for(site)))
@@ -63,6 +81,12 @@ impl LeaderState {
         if !update.reports.is_empty() {
             let reports = ToSite::MemberReports(update.reports.clone());
             self.tell(state, outputs, site, reports);
+        }
+        let session = self.sessions.get_mut(&site);
+        if let Some(written_at) = session.and_then(|it| it.versions.oldest_cleared_at.take()) {
+            let now = self.ticked_at.max(self.written_at);
+            let left_ms = (written_at + handover_ms(state.lease_ms())).saturating_sub(now);
+            self.tell(state, outputs, site, ToSite::Handover { left_ms });
         }
         let provenance = self.head_proofs.provenance(state);
         let provenance = provenance.expect("this version was published");

@@ -46,6 +46,8 @@ pub struct Overview<'a> {
     silences_ms: Vec<(SiteId, Millis)>,
     /// The sites that a quota holds back, in order.
     over_quota: Vec<SiteId>,
+    /// The sites that are not keeping up, in order.
+    lagging: Vec<SiteId>,
     /// How many of the latest completions the keepers have yet to save. They count as open.
     unsaved: usize,
 }
@@ -63,8 +65,14 @@ impl<'a> Overview<'a> {
             wall_ms,
             silences_ms: sites.collect(),
             over_quota: Vec::new(),
+            lagging: Vec::new(),
             unsaved: 0,
         }
+    }
+
+    /// Adds which sites are not keeping up, in order.
+    pub(crate) fn with_lagging(self, lagging: Vec<SiteId>) -> Self {
+        Self { lagging, ..self }
     }
 
     /// Adds which sites a quota holds back.
@@ -105,6 +113,7 @@ impl<'a> Overview<'a> {
             owed: counts.owed.get(&site).copied().unwrap_or(0),
             roster_known: !state.erasures().unknown_rosters().contains(&site),
             unheard: erasures.is_unheard(site),
+            lagging: self.lagging.binary_search(&site).is_ok(),
             over_quota: self.over_quota.binary_search(&site).is_ok(),
         };
         state

@@ -102,7 +102,7 @@ impl Keeping {
         let (size, reach) = state.noted_as_saved().unwrap_or_default();
         Self {
             savers: BTreeMap::new(),
-            pages: Pages::new(key),
+            pages: Pages::new(key, state.reach()),
             continuity: Continuity::new(state, now),
             kept: Mark { size, reach },
             has_inherited: false,
@@ -146,11 +146,12 @@ impl Keeping {
         if let Some(saver) = self.savers.get_mut(&site) {
             saver.bookmark = bookmark.filter(|bookmark| state.has_bookmark(bookmark));
             if let Some((_, since)) = saver.unsaved.take_if(|(end, _)| Some(*end) == bookmark) {
-                saver.page_length.note_saved(now.saturating_sub(since));
+                saver.page_length.note_saved(since, now);
             }
             if saver.unsaved.is_some() {
                 // It is not sound until it has saved a page, so it gets one even without news.
                 (saver.needs_head, saver.has_dropped) = (true, false);
+                saver.page_length = PageLength::default();
             }
             (saver.takes_pages, saver.wants_page) = (true, true);
         }
@@ -459,7 +460,7 @@ impl Keeping {
             let (copies, reach) = match content {
                 Content::Copies => {
                     self.pages
-                        .after(state, start, &mut saver.page_length, &mut may_seal)
+                        .after(state, now, start, &mut saver.page_length, &mut may_seal)
                 }
                 Content::Head | Content::Relief => (Vec::new(), start),
             };

@@ -126,3 +126,32 @@ fn another_carrier_waits_when_the_erased_chart_was_linked_by_only_one_of_its_hol
     script.call(1, limited(link([10, 1])));
     script.check_erasing(10, &[10], &[20]);
 }
+
+/// The lost history had erased the number, and had noted on their pair that the chart has records.
+#[test]
+fn a_charts_own_records_make_no_draft_of_its_number_once_the_numbers_request_is_lost() {
+    let mut lost = with_charts(&[(10, 50, &[])]);
+    lost.call(1, Call::erase([id(1)]));
+    lost.send_chart(assertion(10, 50, &[1], Number), true);
+    assert_eq!(lost.fates(), [vec![], vec![10]]);
+
+    let mut script = with_charts(&[(10, 50, &[])]);
+    let mut receipts = lost.receipts(1);
+    receipts.retain(|it| matches!(it.subject, Subject::Link(_) | Subject::Remark(_)));
+    script.call(1, Call::RestoreRequests(receipts));
+    script.check_erasing(10, &[10], &[]);
+}
+
+/// No pair has waited in this ledger before, and the recovered one lacks the roster that has the number.
+#[test]
+fn the_first_draft_of_a_ledger_outlasts_the_roster_that_caused_it() {
+    let mut lost = Script::founded(3);
+    lost.enrol(2, id(1));
+    lost.call(1, Call::erase([id(10)]));
+    lost.send_chart(assertion(10, 50, &[1], Number), true);
+    assert_eq!(lost.fates(), [[10], [1]]);
+
+    let mut script = Script::founded(3);
+    script.call(1, Call::RestoreRequests(lost.receipts(1)));
+    assert_eq!(script.fates(), [[10], [1]]);
+}

@@ -68,22 +68,29 @@ fn a_leader_waits_longer_for_a_long_list_only_while_the_keepers_save_pages() {
     assert_eq!(reply_with_slow_keepers(60_000), (Reply::Unkept, 5_000));
 }
 
-/// The list is complete before its last fences are sealed, so their times reach the keepers only with the completions.
 #[test]
 fn a_fence_that_the_completion_overtakes_is_reported_only_once_the_keepers_have_its_time() {
-    let (mut script, sites, list) = (
-        Script::founded(3),
-        [1, 2, 3],
-        patients(0..CALL_PATIENTS_MAX),
-    );
-    let enrol = Call::Enrol {
-        commitment: script.commitment(HOLDER, &list),
-        pseudonyms: list.clone(),
-    };
-    script.call(HOLDER, enrol);
+    overtake_the_last_fence_of(CALL_PATIENTS_MAX);
+    // The leader seals the fences of two whole lists ahead of the keepers.
+    overtake_the_last_fence_of(2 * CALL_PATIENTS_MAX + 15_000);
+}
+
+/// So many erasures may be complete before their last fences are sealed. The times of those then reach the
+/// keepers only with the completions.
+fn overtake_the_last_fence_of(count: usize) {
+    let (mut script, sites, list) = (Script::founded(3), [1, 2, 3], patients(0..count));
+    for some in list.chunks(CALL_PATIENTS_MAX) {
+        let enrol = Call::Enrol {
+            commitment: script.commitment(HOLDER, some),
+            pseudonyms: some.to_vec(),
+        };
+        script.call(HOLDER, enrol);
+    }
     script.offer(HOLDER, 0, "with the patients");
     script.pass(1_000, &sites);
-    script.call(BYSTANDER, Call::erase(list.clone()));
+    for some in list.chunks(CALL_PATIENTS_MAX) {
+        script.call(BYSTANDER, Call::erase(some.to_vec()));
+    }
     let (last, state) = (list[list.len() - 1], script.hub.state());
     script.offer(
         HOLDER,
@@ -99,11 +106,13 @@ fn a_fence_that_the_completion_overtakes_is_reported_only_once_the_keepers_have_
     assert!(fenced_ms.is_some());
     let answer = Answer::Erasures(script.hub.state().status_list(SiteId(BYSTANDER), &[last]));
     (script.hub).answer(script.now, BYSTANDER.into(), 0, Reply::Answer(answer));
-    let purge = Attested {
-        pseudonyms: list,
-        work: Work::Listed(Vec::new()),
-    };
-    script.say(HOLDER, script.attestation(HOLDER, vec![purge]));
+    for some in list.rchunks(CALL_PATIENTS_MAX) {
+        let purge = Attested {
+            pseudonyms: some.to_vec(),
+            work: Work::Listed(Vec::new()),
+        };
+        script.say(HOLDER, script.attestation(HOLDER, vec![purge]));
+    }
     assert_eq!(script.status(last).unwrap().stage, Stage::Complete);
 
     // Slow keepers get one stretch in a page.

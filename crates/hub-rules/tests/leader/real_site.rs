@@ -14,6 +14,8 @@ pub struct RealSite {
     copies: Vec<SealedCopies>,
     /// How many bytes of copies it has given back.
     pub given: usize,
+    /// How often it has hung up, if it may.
+    pub hangups: Option<usize>,
     pub outcomes: Vec<(CallId, site::Outcome)>,
 }
 
@@ -27,6 +29,11 @@ pub fn consent(site: &mut site::Site, excused: &[SiteId]) {
 impl RealSite {
     /// Site `number`, which has saved all that `past` told it.
     pub fn remembering(past: &Script, number: u16) -> Self {
+        Self::having_enrolled(past, number, &[])
+    }
+
+    /// The same, and it remembers that it once enrolled these patients.
+    pub fn having_enrolled(past: &Script, number: u16, enrolled: &[Pseudonym]) -> Self {
         let hello = past.memory(number);
         let settings = site::Settings {
             incarnation: hello.incarnation,
@@ -43,6 +50,9 @@ impl RealSite {
             bookmark: past.bookmarks.get(&number).copied(),
             ..site::Memory::default()
         };
+        for &patient in enrolled {
+            memory.recall(site::Note::Enrolled(patient));
+        }
         for receipt in past.readable(number) {
             memory.recall(site::Note::Receipt(receipt));
         }
@@ -53,6 +63,7 @@ impl RealSite {
             lists: Vec::new(),
             copies: past.copies(number),
             given: 0,
+            hangups: None,
             outcomes: Vec::new(),
         }
     }
@@ -111,7 +122,7 @@ impl RealSite {
                     }));
                 self.outcomes.extend(then);
             }
-            site::Output::Hangup => panic!("site {} has hung up", self.number),
+            site::Output::Hangup => *self.hangups.as_mut().expect("the site has hung up") += 1,
             _ => {}
         }
     }

@@ -4,6 +4,7 @@ use tamsin_protocol::*;
 
 use crate::copies::{numbered, vouch};
 use crate::links::UNHELD;
+use crate::real_site::RealSite;
 use crate::script::*;
 
 const SITES: u16 = 4;
@@ -181,5 +182,24 @@ fn the_roster_of_a_hospital_that_is_unsure_is_copied_only_after_its_write_off() 
         lost.call(1, Call::erase([Pseudonym([202; 16])]));
         let mut script = recovered(&[], &lost, lost.copies(2));
         assert_eq!(awaited_for(&mut script, UNHELD), awaited);
+    }
+}
+
+/// An earlier rollback may have taken the enrolment of that patient.
+#[test]
+fn a_removed_hospital_connects_although_it_remembers_an_erased_patient_whom_its_roster_lacks() {
+    let mut lost = before_the_removal();
+    lost.decide(1, removal(SITES));
+    lost.call(1, Call::erase([Pseudonym([202; 16])]));
+    let mut script = recovered(&[], &lost, lost.copies(2));
+    let mut site = RealSite::having_enrolled(&lost, SITES, &[PATIENT, Pseudonym([201; 16])]);
+    site.hangups = Some(0);
+    site.rules.advance(script.now, &Empty);
+    while !site.rules.is_connected() {
+        let before = site.hangups;
+        site.connect(&mut script);
+        while site.step(&mut script) {}
+        assert!(site.rules.is_connected() || site.hangups > before);
+        assert!(site.hangups < Some(10), "it dials for ever");
     }
 }

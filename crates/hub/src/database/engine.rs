@@ -7,6 +7,7 @@ use std::fs::{self, File};
 use std::io;
 use std::io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, RwLock, mpsc};
 
 use lsm_tree::compaction::Leveled;
@@ -24,6 +25,11 @@ const CACHE_BYTES: u64 = if cfg!(test) { 0 } else { 192 << 20 };
 const FILE_BYTES: u64 = 32 << 20;
 /// Every read looks into each commit that has not been merged, so a commit waits when there are so many.
 const UNMERGED_COMMITS_MAX: usize = 12;
+/// While a hub replays, nobody waits for its reads. It then merges so many commits at a time, into levels
+/// of so many times the size of the one above, and writes less than half as much. See
+/// journal/decisions/filling-and-rebuilding-a-hub.md.
+const REPLAY_COMMITS_AT_ONCE: u8 = 24;
+const REPLAY_LEVEL_RATIO: f32 = 4.0;
 
 pub(super) struct Engine {
     shared: Arc<Shared>,
@@ -36,6 +42,7 @@ struct Shared {
     commits: SequenceNumberCounter,
     /// The snapshot of the last commit.
     newest: Mutex<Arc<TreeSnapshot>>,
+    is_replaying: AtomicBool,
     /// Held for each merge.
     merging: Mutex<()>,
     /// Shared by all who write files that are not listed yet.
@@ -93,6 +100,7 @@ impl Engine {
             tree,
             commits,
             newest: Mutex::new(newest),
+            is_replaying: AtomicBool::new(false),
             merging: Mutex::default(),
             folder,
         });
@@ -109,6 +117,17 @@ impl Engine {
         locked(&self.shared.newest).clone()
     }
 
+    /// Says whether the hub is far behind its ledger. Once it is not, the merges that were put off follow.
+    pub(super) fn set_replaying(&self, is_replaying: bool) {
+        if self.shared.is_replaying.swap(is_replaying, Relaxed) && !is_replaying {
+            _ = self.wake.try_send(());
+        }
+    }
+
+    pub(super) fn unmerged_commits(&self) -> usize {
+        self.shared.tree.l0_run_count()
+    }
+
     /// Commits all the rows that `write` puts, or none.
     pub(super) fn commit(
         &self,
@@ -120,7 +139,11 @@ impl Engine {
             folder,
             ..
         } = &*self.shared;
-        while tree.l0_run_count() >= UNMERGED_COMMITS_MAX && self.shared.merge()? {}
+        let unmerged_max = match self.shared.is_replaying.load(Relaxed) {
+            true => 2 * usize::from(REPLAY_COMMITS_AT_ONCE),
+            false => UNMERGED_COMMITS_MAX,
+        };
+        while self.unmerged_commits() >= unmerged_max && self.shared.merge()? {}
         self.shared.write_files(|| {
             let mut batch = NewFiles(tree.ingestion().map_err(into_io_error)?);
             write(&mut batch)?;
@@ -155,7 +178,12 @@ impl Shared {
     fn merge(&self) -> io::Result<bool> {
         let _merging = locked(&self.merging);
         let before = self.tree.current_version().id();
-        let strategy = Leveled::default().with_table_target_size(FILE_BYTES);
+        let mut strategy = Leveled::default().with_table_target_size(FILE_BYTES);
+        if self.is_replaying.load(Relaxed) {
+            strategy = strategy
+                .with_l0_threshold(REPLAY_COMMITS_AT_ONCE)
+                .with_level_ratio_policy(vec![REPLAY_LEVEL_RATIO]);
+        }
         // Snapshots hold on to their files, so a merge need not keep any replaced row for them.
         self.write_files(|| {
             let merged = self.tree.compact(Arc::new(strategy), self.commits.get());

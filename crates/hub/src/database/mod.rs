@@ -137,9 +137,17 @@ impl Database {
     }
 
     /// Ends the save that has finished, and starts one if it is due.
-    pub(crate) fn advance<O: Tables>(&mut self, owner: &mut O, state_of: fn(&O) -> &State) {
+    pub(crate) fn advance<O: Tables>(
+        &mut self,
+        owner: &mut O,
+        state_of: fn(&O) -> &State,
+        is_replaying: bool,
+    ) {
         if self.saving.as_ref().is_some_and(JoinHandle::is_finished) {
             self.end_save(owner);
+        }
+        if let Some(engine) = &self.engine {
+            engine.set_replaying(is_replaying);
         }
         if self.saving.is_none() && self.schedule.is_due() {
             self.begin_save(owner, state_of, FORMAT);

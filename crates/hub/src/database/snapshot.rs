@@ -18,7 +18,7 @@ use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use tamsin_tables::{RawRow, Snapshot};
 
-/// The threads that share a storm's reads. They hide a slow disk's waits even on few cores.
+/// The threads that share a storm's reads and a roster's growth. They hide a slow disk's waits even on few cores.
 ///
 /// They last, because each new thread may get another of the allocator's arenas, and every arena keeps
 /// the most memory that it ever held.
@@ -26,8 +26,6 @@ static READERS: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
     let readers = ThreadPoolBuilder::new().num_threads(8);
     readers.thread_name(|_| "reading".into()).build().ok()
 });
-/// Fewer reads than this take little longer than waking a thread.
-const READS_A_THREAD_MIN: usize = 16;
 
 /// The database's folder, which is locked for as long as anything reads or writes in it.
 pub(super) struct Folder {
@@ -138,14 +136,10 @@ impl Snapshot for TreeSnapshot {
         self.folder.give_up(error)
     }
 
-    fn run_reads(&self, count: usize, read: &(dyn Fn(usize) + Sync)) {
-        let reads = (0..count).into_par_iter().with_min_len(READS_A_THREAD_MIN);
-        match (count > READS_A_THREAD_MIN)
-            .then(|| READERS.as_ref())
-            .flatten()
-        {
-            Some(readers) => readers.install(|| reads.for_each(read)),
-            None => (0..count).for_each(read),
+    fn run_jobs(&self, count: usize, job: &(dyn Fn(usize) + Sync)) {
+        match (count > 1).then(|| READERS.as_ref()).flatten() {
+            Some(readers) => readers.install(|| (0..count).into_par_iter().for_each(job)),
+            None => (0..count).for_each(job),
         }
     }
 

@@ -31,6 +31,17 @@ fn patient(seed: u8, number: u64) -> Pseudonym {
     Pseudonym(*hash.0.first_chunk().unwrap())
 }
 
+fn enrolment(pseudonyms: Vec<Pseudonym>) -> Event {
+    Event::Enrol {
+        site: SITE,
+        pseudonyms,
+        commitment: Commitment {
+            root: Default::default(),
+            signature: Signature::from_bytes(&[0; 64]),
+        },
+    }
+}
+
 impl Rig {
     async fn new(seed: u8) -> Self {
         let dir = tempfile::tempdir().unwrap();
@@ -77,14 +88,7 @@ impl Rig {
         let patient = |number| patient(self.seed, number);
         let erased = (first.saturating_sub(PATIENTS_AN_ENTRY)..first).step_by(2);
         let events = vec![
-            Event::Enrol {
-                site: SITE,
-                pseudonyms: (first..first + PATIENTS_AN_ENTRY).map(patient).collect(),
-                commitment: Commitment {
-                    root: Default::default(),
-                    signature: Signature::from_bytes(&[0; 64]),
-                },
-            },
+            enrolment((first..first + PATIENTS_AN_ENTRY).map(patient).collect()),
             Event::Erase {
                 site: SITE,
                 requests: erased
@@ -93,8 +97,12 @@ impl Rig {
                 restored: false,
             },
         ];
+        self.write(events).await;
+    }
+
+    async fn write(&mut self, events: Vec<Event>) {
         let entry = Entry {
-            time_ms: first,
+            time_ms: self.state.last_index() * PATIENTS_AN_ENTRY,
             events,
         };
         self.state.apply(&entry);
@@ -202,6 +210,40 @@ async fn a_state_and_its_clones_keep_their_answers_through_saves_merges_and_rest
     }
     let (dir, _) = rig.stop();
     assert!(files(dir.path()).len() < 24, "no files were merged");
+}
+
+#[tokio::test]
+async fn long_enrolments_that_threads_share_add_up_as_they_do_in_memory() {
+    let mut rig = Rig::saved(0, 2).await;
+    for first in [0, 2_000, 4_000] {
+        let pseudonyms = Vec::from_iter((first..first + 3_000).map(|number| patient(0, number)));
+        let seal = tamsin_protocol::Holding::default().seal(&[first as u8; 32]);
+        let (site, seals) = (SITE, pseudonyms.iter().map(|&id| (id, seal)).collect());
+        rig.write(vec![enrolment(pseudonyms), Event::Confirm { site, seals }])
+            .await;
+        rig.save(FORMAT);
+    }
+    assert_eq!(rig.state.member(SITE).unwrap().roster.len(), 7_000);
+    assert_eq!(rig.state.head(), rig.in_memory.head());
+    assert!(answers(&rig.state, 0) == answers(&rig.in_memory, 0));
+}
+
+#[tokio::test]
+async fn merges_that_a_replay_has_put_off_follow_it_and_change_no_answer() {
+    let mut rig = Rig::saved(0, 1).await;
+    rig.database.engine.as_ref().unwrap().set_replaying(true);
+    for _ in 0..20 {
+        rig.write_entry().await;
+        rig.save(FORMAT);
+    }
+    let engine = rig.database.engine.as_ref().unwrap();
+    assert!(engine.unmerged_commits() >= 20);
+    assert!(answers(&rig.state, 0) == answers(&rig.in_memory, 0));
+    engine.set_replaying(false);
+    while engine.unmerged_commits() > 0 {
+        tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+    }
+    assert!(answers(&rig.state, 0) == answers(&rig.in_memory, 0));
 }
 
 #[tokio::test]

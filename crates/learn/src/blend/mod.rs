@@ -55,7 +55,7 @@ impl Blending {
     };
 
     /// For those of `mlp`. On real records a greater share made the model worse than its base; see
-    /// journal/default_weight_is_worse_than_the_base.md.
+    /// journal/bugs/default_weight_is_worse_than_the_base.md.
     pub const MLP: Self = Self {
         share_max: 0.15,
         ..Self::SHARED
@@ -77,7 +77,7 @@ impl Blending {
         heeds_scores: false,
     };
 
-    /// For those of `trees`, which stay at home too; see journal/trees-from-counted-bits.md.
+    /// For those of `trees`, which stay at home too; see journal/decisions/trees-from-counted-bits.md.
     pub const TREES: Self = Self {
         weight: 0.5,
         ..Self::HOME

@@ -19,6 +19,7 @@ const SETTINGS: Settings = Settings {
     learning_rate: 0.01,
     shrinkage: 0.01,
     hold_out: false,
+    trace_held_out: false,
 };
 
 impl Mlp {

@@ -2,6 +2,7 @@
 
 mod behaviour;
 mod crew;
+mod dots;
 mod network;
 mod serving;
 mod state;
@@ -45,12 +46,15 @@ struct Settings {
     batch_rows: usize,
     learning_rate: f32,
     /// After each step, every input's weight moves towards zero by this share of the learning rate.
-    /// Model specs of earlier releases lack it. See journal/the-gap-to-pooled-training.md.
+    /// Model specs of earlier releases lack it. See journal/measurements/the-gap-to-pooled-training.md.
     #[serde(default)]
     shrinkage: f32,
     /// See [`Learner::may_hold_out`].
     #[serde(default)]
     hold_out: bool,
+    /// Whether checkpoints have a [`Trace`](crate::Trace). Earlier model specs lack it, and keep their bits.
+    #[serde(default)]
+    trace_held_out: bool,
 }
 
 impl Settings {
@@ -202,6 +206,7 @@ impl ensemble::Runtime for Mlp {
             shape: self.shape,
             parts,
             ballot,
+            arch: self.arch,
         })
     }
 }

@@ -6,14 +6,16 @@
 
 use std::sync::Arc;
 
+use pulp::Arch;
 use tamsin_protocol::{Budget, Part};
 use tamsin_records::Row;
-use wide::{i8x16, i16x16, i32x8};
 
+use super::dots::{STRIDE, UNITS, dots};
 use super::network::{BLOCK, Shape, rectify, sigmoid};
 use super::state::WEIGHT_MAX;
 use crate::ensemble::{Ballot, read_member};
 use crate::features::{Features, INPUT_LIMIT};
+use crate::vectors::vectorised;
 use crate::{Error, Model};
 
 /// Inputs are served in fixed point with this many steps to the unit.
@@ -21,9 +23,6 @@ const INPUT_STEPS: f32 = 1024.0;
 
 /// With no more inputs than this, a unit's sum fits 32 bits.
 pub const INPUTS_MAX: usize = (i32::MAX / (128 * (INPUT_LIMIT * INPUT_STEPS) as i32)) as usize;
-
-/// A unit's weights are padded with zeros to a multiple of this, which [`dot`] takes at once.
-const STRIDE: usize = 16;
 
 /// Encodes three numbers for each unit (scale, bias, output weight), the output's bias, then each
 /// unit's bytes.
@@ -70,30 +69,19 @@ impl<'a> Member<'a> {
         })
     }
 
-    fn risk(&self, inputs: &[i16]) -> f32 {
+    #[inline(always)]
+    fn risk(&self, arch: Arch, inputs: &[i16]) -> f32 {
         let (units, output_bias) = self.numbers.as_chunks::<3>();
         let mut logit = f32::from_le_bytes(output_bias[0]);
-        for (numbers, weights) in units.iter().zip(self.weights.chunks_exact(inputs.len())) {
-            let [scale, bias, output] = numbers.map(f32::from_le_bytes);
-            logit += output * rectify(scale * dot(weights, inputs) as f32 + bias);
+        let weights = self.weights.chunks_exact(UNITS * inputs.len());
+        for (units, weights) in units.as_chunks::<UNITS>().0.iter().zip(weights) {
+            for (&[scale, bias, output], dot) in units.iter().zip(dots(arch, weights, inputs)) {
+                let sum = f32::from_le_bytes(scale) * dot as f32 + f32::from_le_bytes(bias);
+                logit += f32::from_le_bytes(output) * rectify(sum);
+            }
         }
         sigmoid(logit)
     }
-}
-
-/// Integer sums are exact, so the processor's own instructions give the same bits everywhere.
-fn dot(weights: &[u8], inputs: &[i16]) -> i32 {
-    let mut sums = i32x8::ZERO;
-    for (weights, inputs) in weights
-        .as_chunks::<STRIDE>()
-        .0
-        .iter()
-        .zip(inputs.as_chunks::<STRIDE>().0)
-    {
-        let weights = i8x16::new(weights.map(u8::cast_signed));
-        sums += i16x16::from_i8x16(weights).dot(i16x16::new(*inputs));
-    }
-    sums.reduce_add()
 }
 
 /// Refuses a part of the wrong size, or with a number that training could not have made.
@@ -124,6 +112,7 @@ pub struct Ensemble {
     /// Each has passed [`check`].
     pub parts: Vec<Part>,
     pub ballot: Ballot,
+    pub arch: Arch,
 }
 
 impl Ensemble {
@@ -139,7 +128,13 @@ impl Ensemble {
             let member = Member::read(self.shape, &self.parts[member])
                 .expect("checked when the ensemble was made");
             let records = fixed.chunks_exact(stride);
-            records.map(move |record| member.risk(record))
+            records.map(move |record| {
+                vectorised(
+                    self.arch,
+                    #[inline(always)]
+                    || member.risk(self.arch, record),
+                )
+            })
         });
         votes.iter().map(|vote| vote.risk).collect()
     }

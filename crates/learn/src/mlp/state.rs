@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::Settings;
-use crate::Error;
+use crate::{Error, Trace};
 
 const FORMAT: &[u8; 4] = b"mlp2";
 const MOMENTUM_DECAY: f32 = 0.9;
@@ -99,7 +99,9 @@ impl State {
 
     pub fn decode(bytes: &[u8], weight_count: usize) -> Result<Self, Error> {
         let decode = || {
-            let (rows, rest) = bytes.strip_prefix(FORMAT)?.split_first_chunk()?;
+            let (rows, rest) = Trace::skip(bytes)
+                .strip_prefix(FORMAT)?
+                .split_first_chunk()?;
             let (has_seen_sepsis, rest) = rest.split_first()?;
             let (steps, rest) = rest.split_first_chunk()?;
             let vector_bytes = weight_count * size_of::<f32>();

@@ -91,12 +91,7 @@ fn golden_digests_pin_the_arithmetic() {
 fn every_instruction_set_gives_the_same_bits() {
     let widest = mlp(FEATURES, SETTINGS).unwrap();
     let stays = [stay(1), stay(2), stay(3)];
-    let others = [
-        Some(Arch::Scalar),
-        #[cfg(target_arch = "x86_64")]
-        pulp::x86::V3::try_new().map(Arch::V3),
-    ];
-    for arch in others.into_iter().flatten() {
+    for arch in crate::vectors::every_arch() {
         let other = Mlp {
             arch,
             ..widest.clone()
@@ -107,6 +102,30 @@ fn every_instruction_set_gives_the_same_bits() {
             "{arch:?}"
         );
     }
+}
+
+#[test]
+fn a_held_out_stay_changes_no_member_and_only_the_checkpoints_of_a_model_spec_that_says_so() {
+    let train = |settings: &str, held_out: &[Vec<Row>]| {
+        let mlp = mlp(FEATURES, settings).unwrap();
+        let (mut run, mut tally) = (mlp.run(2), mlp.tally());
+        held_out.iter().for_each(|stay| run.note_held_out(stay));
+        let mut checkpoint = mlp.start([1; 32]).unwrap();
+        for seed in [1, 2] {
+            run.read(vec![stay(seed)]);
+            checkpoint = run.train(checkpoint, [2; 32], &Stop::default()).unwrap();
+        }
+        tally.insert(0, &checkpoint).unwrap();
+        (checkpoint, tally.parts([0; 32]))
+    };
+    let (traced, held_out) = (
+        format!("{SETTINGS}\ntrace_held_out = true"),
+        [stay(3), stay(4)],
+    );
+    let [before, after] = [&held_out[..], &held_out[..1]].map(|it| train(&traced, it));
+    let earlier = train(SETTINGS, &held_out);
+    assert!(before.0 != after.0 && before.1 == after.1 && after.1 == earlier.1);
+    assert!(earlier == train(SETTINGS, &[]));
 }
 
 #[test]

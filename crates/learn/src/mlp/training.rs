@@ -17,7 +17,7 @@ use super::crew::{Crew, Note, PART_ROWS, ROUND, Staffing};
 use super::network::{self, BLOCK, Example, Lanes};
 use super::state::State;
 use crate::vectors::vectorised;
-use crate::{Error, Run, Seed, Stop};
+use crate::{Error, Run, Seed, Stop, Trace};
 
 /// How many records' gradients are worked out side by side.
 const GROUP: usize = 8;
@@ -40,6 +40,7 @@ pub struct Training {
     /// For each slice that has been read, how many records it and those before it have.
     ends: Vec<usize>,
     staffing: Staffing,
+    trace: Trace,
 }
 
 impl Training {
@@ -50,6 +51,7 @@ impl Training {
             read: Vec::new(),
             ends: Vec::new(),
             staffing: Staffing::up_to(1),
+            trace: Trace::default(),
         }
     }
 
@@ -99,6 +101,12 @@ impl Run for Training {
         self.read.push(Slice { inputs, labels });
     }
 
+    fn note_held_out(&mut self, stay: &[Row]) {
+        if self.mlp.settings.trace_held_out {
+            self.trace.add(stay);
+        }
+    }
+
     fn use_cores(&mut self, cores: usize) {
         self.staffing = Staffing::up_to(cores.clamp(1, self.mlp.shape.width / BLOCK));
     }
@@ -128,7 +136,7 @@ impl Run for Training {
             let waited = progress.waited.div_duration_f64(began.elapsed());
             self.staffing.note(1.0 - waited / crew.size as f64);
         }
-        Ok(progress.state.encode())
+        Ok(self.trace.put_before(progress.state.encode()))
     }
 }
 
@@ -182,6 +190,7 @@ impl Training {
         let Mlp {
             shape,
             mut settings,
+            arch,
             ..
         } = self.mlp;
         settings.learning_rate *= self.pace();
@@ -208,10 +217,10 @@ impl Training {
             for (number, (block, hidden)) in blocks.clone().zip(own) {
                 hidden.clear();
                 for group in groups {
-                    hidden.extend(network::activate(block, group));
+                    hidden.extend(network::activate(arch, block, group));
                 }
                 for &example in rest {
-                    hidden.extend(network::activate(block, &[example]));
+                    hidden.extend(network::activate(arch, block, &[example]));
                 }
                 for (row, hidden) in hidden.iter_mut().enumerate() {
                     crew.output(number, row)

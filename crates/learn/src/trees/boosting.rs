@@ -1,13 +1,14 @@
 //! Adds one tree after another, each grown on the hours that those before it predict worst.
 
+use super::Settings;
 use super::counting::{Block, LANES};
 use super::forest::{DOUBLING, Forest, LEAVES_MAX, Tree, score_of};
 use super::growing::{Sample, grow};
 use super::hours::{Class, Hours};
 use super::offer::Offers;
-use super::{Settings, mix};
 use crate::ensemble::BASE_RATE;
 use crate::features::Direction;
+use crate::hashing::mix;
 use crate::{Error, Stop};
 
 /// How many hours are scored side by side.

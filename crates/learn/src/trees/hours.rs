@@ -3,10 +3,11 @@
 use pulp::Arch;
 use tamsin_records::Row;
 
+use super::Settings;
 use super::counting::{Block, LANES};
 use super::forest::code;
-use super::{Settings, mix};
 use crate::features::Features;
+use crate::hashing::{key_of, mix};
 use crate::vectors::vectorised;
 
 /// In how many places an input can be cut.
@@ -88,14 +89,6 @@ impl Hours {
         }
         blocks
     }
-}
-
-/// A hash of all the stay's measured hours. Stays that shared a key would be thinned in the same hours,
-/// and an export may pad the beginning of each with the same values.
-pub fn key_of(stay: &[Row]) -> u64 {
-    let bits = |value: f32| u64::from(if value.is_nan() { 0 } else { value.to_bits() });
-    let measured = stay.iter().filter(|row| row.is_measured());
-    measured.fold(0, |key, row| mix(key, row.values.map(bits).iter().sum()))
 }
 
 fn quantiles(counts: &[u32; 256]) -> impl Iterator<Item = u8> {

@@ -2,7 +2,7 @@
 //!
 //! They are quick to train, so an erasure simply trains them again from nothing. Every sum over
 //! hours is a count, and every chance that an hour takes is a hash of its own stay. So the bits depend
-//! on no order, and on no processor. journal/trees-from-counted-bits.md has the design and its rivals.
+//! on no order, and on no processor. journal/decisions/trees-from-counted-bits.md has the design and its rivals.
 
 mod boosting;
 mod counting;
@@ -24,9 +24,11 @@ use self::forest::{Ensemble, Forest};
 use self::hours::Hours;
 pub use self::settings::DEFAULT_SETTINGS;
 use self::settings::Settings;
+use crate::Trace;
 use crate::blend::Blending;
 use crate::ensemble::{self, AtHome, Ballot, Make, read_member};
 use crate::features::Features;
+use crate::hashing::mix;
 use crate::vectors::vectorised;
 use crate::{Combiner, Error, Learner, Run, Seed, Stop, Tally};
 
@@ -98,10 +100,9 @@ impl Trees {
     }
 }
 
-/// The `trace` is a sum of hashes of all the stays that a run was shown, which no member has. It makes the
-/// checkpoint differ after an erasure even if the trees do not, as when the patient was held out.
-fn checkpoint(trace: u64, records: u64, has_seen_sepsis: bool, forest: &Forest) -> Vec<u8> {
-    let head = [trace, records].map(u64::to_le_bytes);
+/// The `trace` is of all the stays that a run was shown, since the trees ignore most hours of the others too.
+fn checkpoint(trace: Trace, records: u64, has_seen_sepsis: bool, forest: &Forest) -> Vec<u8> {
+    let head = [trace.0, records].map(u64::to_le_bytes);
     [
         head.as_flattened(),
         &[u8::from(has_seen_sepsis)],
@@ -110,22 +111,13 @@ fn checkpoint(trace: u64, records: u64, has_seen_sepsis: bool, forest: &Forest) 
     .concat()
 }
 
-/// A hash of two numbers, by the steps of SplitMix64.
-#[inline(always)]
-fn mix(key: u64, value: u64) -> u64 {
-    let sum = key.wrapping_add(value.wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15));
-    let sum = (sum ^ sum >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    let sum = (sum ^ sum >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
-    sum ^ sum >> 31
-}
-
 impl Learner for Trees {
     fn identity(&self) -> Digest {
         self.identity
     }
 
     fn start(&self, _seed: Seed) -> Result<Vec<u8>, Error> {
-        Ok(checkpoint(0, 0, false, &Forest::default()))
+        Ok(checkpoint(Trace::default(), 0, false, &Forest::default()))
     }
 
     fn run(&self, slices: u32) -> Box<dyn Run> {
@@ -133,7 +125,7 @@ impl Learner for Trees {
             hours: Hours::new(&self.features),
             learner: self.clone(),
             slices_unread: slices,
-            trace: 0,
+            trace: Trace::default(),
         })
     }
 
@@ -194,12 +186,7 @@ struct Training {
     learner: Trees,
     hours: Hours,
     slices_unread: u32,
-    trace: u64,
-}
-
-fn trace_of(stay: &[Row]) -> u64 {
-    let measured = stay.iter().filter(|row| row.is_measured()).count();
-    mix(hours::key_of(stay), measured as u64)
+    trace: Trace,
 }
 
 impl Run for Training {
@@ -211,14 +198,14 @@ impl Run for Training {
             ..
         } = &self.learner;
         for stay in stays {
-            self.trace = self.trace.wrapping_add(trace_of(&stay));
+            self.trace.add(&stay);
             self.hours.add(&stay, features, settings, *arch);
         }
         self.slices_unread = self.slices_unread.saturating_sub(1);
     }
 
     fn note_held_out(&mut self, stay: &[Row]) {
-        self.trace = self.trace.wrapping_add(trace_of(stay));
+        self.trace.add(stay);
     }
 
     fn train(&mut self, before: Vec<u8>, seed: Seed, stop: &Stop) -> Result<Vec<u8>, Error> {

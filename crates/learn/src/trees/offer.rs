@@ -1,10 +1,11 @@
 //! Which questions each tree may choose from.
 
+use super::Settings;
 use super::counting::{Block, CUTS, Cuts, LANES};
 use super::forest::Tree;
 use super::hours::{Hours, QUANTILES};
-use super::{Settings, mix};
 use crate::features::Direction;
+use crate::hashing::mix;
 
 /// The number of the cut that an input keeps from the last tree that asked about it. Its other cuts change
 /// with every tree, so a good one is found in time, and then stays.

@@ -112,7 +112,8 @@ fn stays_that_begin_alike_are_thinned_each_in_its_own_way() {
     for (number, row) in (0..).zip(stays.iter_mut().flatten()) {
         row.label = Some(mix(1, number).is_multiple_of(25));
     }
-    let keys = std::collections::BTreeSet::from_iter(stays.iter().map(|it| hours::key_of(it)));
+    let keys =
+        std::collections::BTreeSet::from_iter(stays.iter().map(|it| crate::hashing::key_of(it)));
     assert_eq!(keys.len(), stays.len());
     let model = model(&trees(FEATURES, "depth=1,trees=100").unwrap(), &stays).unwrap();
     let mean = model.risks(&stays[1]).iter().sum::<f64>() / 50.0;

@@ -6,7 +6,7 @@
 //! erasure has taken out. Only a score that a [`Scorecard`] has put into a checkpoint can choose a weight.
 //!
 //! All figures are points of AUROC.
-//! journal/what-members-are-worth.md has the measurements behind the constants.
+//! journal/decisions/what-members-are-worth.md has the measurements behind the constants.
 
 mod gains;
 mod scored;

@@ -1,7 +1,7 @@
 //! The weight that members earn under `--weight auto`.
 //!
 //! It is a function of the scores in service, and remembers nothing, since a twin must find the same.
-//! journal/an-earned-weight-stays.md has the measurements.
+//! journal/decisions/an-earned-weight-stays.md has the measurements.
 
 use tamsin_protocol::Score;
 

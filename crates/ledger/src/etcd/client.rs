@@ -1,5 +1,6 @@
 //! Calls to etcd that ride out the loss of a member.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -134,7 +135,7 @@ impl Client {
         let (first, members) = (self.preferred.load(Ordering::Relaxed), self.channels.len());
         let deadline = Instant::now() + limit;
         let (mut attempts, mut elections) = (JoinSet::new(), self.elections.subscribe());
-        let mut attempt = 0;
+        let (mut attempt, mut failures) = (0, BTreeMap::new());
         loop {
             attempt += 1;
             let (client, request, member) = (
@@ -151,9 +152,13 @@ impl Client {
                             self.prefer(answered);
                             return Ok(reply);
                         }
-                        Err(error) if Instant::now() >= deadline => return Err(error),
-                        Err(_) if attempt % members == 0 => next = Instant::now() + RETRY_AFTER,
-                        Err(_) => break,
+                        Err(error) => {
+                            failures.insert(answered, error);
+                            if attempt % members != 0 || Instant::now() >= deadline {
+                                break;
+                            }
+                            next = Instant::now() + RETRY_AFTER;
+                        }
                     },
                     () = sleep_until(next) => break,
                     _ = elections.changed() => {
@@ -166,10 +171,20 @@ impl Client {
                 break;
             }
         }
-        Err(Error::Unavailable(
-            "no quorum of etcd members answered".into(),
-        ))
+        Err(unavailable(failures.into_values()))
     }
+}
+
+/// Gives etcd's own words, since members that answer may still refuse, as when they are full.
+fn unavailable(failures: impl Iterator<Item = Error>) -> Error {
+    let reasons = Vec::from_iter(failures.map(|failure| match failure {
+        Error::Unavailable(reason) => reason,
+        other => other.to_string(),
+    }));
+    Error::Unavailable(match reasons.is_empty() {
+        true => "no quorum of etcd members answered".into(),
+        false => format!("etcd did not take the call ({})", reasons.join("; ")),
+    })
 }
 
 fn channel(url: &str, pem: Option<&Pem>) -> Result<Channel, tonic::transport::Error> {

@@ -7,6 +7,7 @@
 mod absence;
 mod catch_up;
 mod client;
+mod delay;
 mod loan;
 mod loss;
 mod member;
@@ -31,11 +32,12 @@ use tokio::task::JoinSet;
 use crate::archive::{Archive, Role, Tip};
 use crate::scrub::Scrub;
 use crate::{
-    Address, Dialect, Error, External, Fingerprint, Integrity, Ledger, Member, Outcome, Page, Tls,
-    WitnessFile, blocking, check_size, locked, majority,
+    Address, Delays, Dialect, Error, External, Fingerprint, Integrity, Ledger, Member, OtherHub,
+    Outcome, Page, Tls, WitnessFile, blocking, check_size, locked, majority,
 };
 use absence::Absence;
 use client::Client;
+use delay::Delay;
 use loss::Losses;
 use member::{Signals, Supervisor};
 use owner::Guarded;
@@ -60,6 +62,7 @@ struct Replica {
     archive: Arc<Archive>,
     member: Option<Arc<Signals>>,
     losses: Losses,
+    delay: Delay,
     scrub: Scrub,
     /// It is locked before `view`.
     roll: Mutex<Roll>,
@@ -93,6 +96,9 @@ struct View {
     /// This hub's last report of its sites, and when it was made.
     sites_linked: Option<(u32, Instant)>,
     sites_linked_elsewhere: u32,
+    /// See [`Ledger::compare_delays`].
+    is_resting: bool,
+    rivals: Vec<OtherHub>,
 }
 
 /// What an attempt to extend the archive from etcd came to.
@@ -116,11 +122,11 @@ impl Etcd {
         let (hub, hubs, pem) = (member.hub, member.members.len() as u8, member.tls.read()?);
         let client = Client::new(member.members.iter().map(Address::client_url), Some(&pem))?;
         let archive = open_archive(dir.clone(), hub, hubs, witness).await?;
-        let supervisor = Supervisor::new(dir, member, &pem, client.clone()).await?;
+        let supervisor = Supervisor::new(dir.clone(), member, &pem, client.clone()).await?;
         let mut ledger = Self::start(
-            hub,
-            hubs,
-            Guarded::new(client, None),
+            (hub, hubs),
+            dir,
+            (client, None),
             archive,
             losses,
             Some(supervisor.signals()),
@@ -145,9 +151,9 @@ impl Etcd {
         } = external;
         let client = Client::new(endpoints, tls.as_ref().map(Tls::read).transpose()?.as_ref())?;
         Ok(Self::start(
-            hub,
-            hubs,
-            Guarded::new(client, Some(&federation)),
+            (hub, hubs),
+            dir.clone(),
+            (client, Some(&federation)),
             open_archive(dir, hub, hubs, witness).await?,
             losses,
             None,
@@ -155,14 +161,18 @@ impl Etcd {
     }
 
     fn start(
-        hub: u8,
-        hubs: u8,
-        client: Guarded,
+        (hub, hubs): (u8, u8),
+        dir: PathBuf,
+        (client, federation): (Client, Option<&str>),
         archive: Archive,
         losses: Losses,
         member: Option<Arc<Signals>>,
     ) -> Self {
-        let (store, archive) = (Store::new(client), Arc::new(archive));
+        let mut workers = JoinSet::new();
+        let members = if member.is_some() { hubs.into() } else { 0 };
+        let delay = Delay::measure(dir, &client, usize::from(hub - 1), members, &mut workers);
+        let store = Store::new(Guarded::new(client, federation));
+        let archive = Arc::new(archive);
         let replica = Arc::new(Replica {
             hub,
             hubs,
@@ -170,12 +180,12 @@ impl Etcd {
             archive,
             member,
             losses,
+            delay,
             scrub: Scrub::default(),
             roll: Mutex::default(),
             view: Mutex::default(),
             hurry: Notify::new(),
         });
-        let mut workers = JoinSet::new();
         workers.spawn(upkeep::run(replica.clone()));
         workers.spawn(roll::watch(replica.clone()));
         workers.spawn(loan::lend(replica.clone()));
@@ -261,6 +271,20 @@ impl Ledger for Etcd {
             Some(member) => member.hand_over(successor).await,
             None => successor,
         }
+    }
+
+    async fn give_way_to(&self, successor: u8) {
+        if let Some(member) = &self.replica.member {
+            member.hand_over(Some(successor)).await;
+        }
+    }
+
+    fn compare_delays(&self, is_resting: bool) -> Option<Delays> {
+        let own_ms = self.replica.delay.get()?.start().as_millis() as u64;
+        let mut view = self.replica.view();
+        view.is_resting = is_resting;
+        let others = view.rivals.clone();
+        Some(Delays { own_ms, others })
     }
 
     fn take_warning(&self) -> bool {

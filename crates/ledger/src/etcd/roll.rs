@@ -9,7 +9,7 @@ use tokio::time::{sleep, timeout};
 
 use super::store::{HubStatus, Survey};
 use super::{Replica, absence};
-use crate::locked;
+use crate::{OtherHub, locked};
 
 /// A hub whose status has not changed for this long is taken to be down.
 pub(super) const SILENCE: Duration = Duration::from_secs(2);
@@ -19,6 +19,7 @@ const OVERDUE: Duration = Duration::from_millis(750);
 #[derive(Default)]
 pub(super) struct Roll {
     pub heard: BTreeMap<u8, Heard>,
+    delays_ms: BTreeMap<u8, u64>,
     /// When the last survey came, and its revision.
     last: Option<(Instant, i64)>,
 }
@@ -55,6 +56,7 @@ pub(super) async fn watch(replica: Arc<Replica>) {
 impl Roll {
     pub fn listen(&mut self, survey: &Survey) {
         self.last = Some((Instant::now(), survey.revision));
+        self.delays_ms.clone_from(&survey.delays_ms);
         for (&hub, &(status, revision)) in &survey.statuses {
             let before = self.heard.get(&hub).map(|heard| heard.revision);
             if before != Some(revision) {
@@ -96,7 +98,15 @@ impl Roll {
         let successor = others.max_by_key(|&(hub, status)| (status.sites_linked, Reverse(hub)));
         let most_sites = successor.map(|(_, status)| status.sites_linked);
         let own = self.heard.get(&replica.hub).filter(|own| own.status.voting);
+        let rivals = self.voters().filter_map(|(hub, status)| {
+            Some(OtherHub {
+                hub,
+                delay_ms: *self.delays_ms.get(&hub).filter(|_| hub != replica.hub)?,
+                sites_linked: status.sites_linked,
+            })
+        });
         let mut view = replica.view();
+        view.rivals = rivals.collect();
         view.successor = successor.map(|(hub, _)| hub);
         view.votes_until = own.and_then(|own| Some(own.changed_at? + SILENCE));
         view.voting = self.voters().count() as u32;

@@ -5,7 +5,7 @@
 //! | `owner`                     | in an external etcd, the federation's name            |
 //! | `head`                      | the log's [`Tip`]; every write compares it            |
 //! | `entry/LOG_INDEX`           | the tip after a recent entry, and the entry           |
-//! | `mark/HUB`                  | that hub's [`HubStatus`]                              |
+//! | `mark/HUB`                  | that hub's [`HubStatus`], and then its delay          |
 //! | `relay/HUB/`                | a [`Relay`] of old entries for that hub               |
 //! | `part/LOG_INDEX/DIGEST/N`   | a piece of an entry too large for one request         |
 //! | `relay/HUB/DIGEST/N`        | the same for a relay                                  |
@@ -123,6 +123,8 @@ pub(super) struct Survey {
     pub head: Option<Head>,
     /// By hub, each with the revision at which it was written.
     pub statuses: BTreeMap<u8, (HubStatus, i64)>,
+    /// The [delays](super::delay) of the hubs that have told one, in milliseconds.
+    pub delays_ms: BTreeMap<u8, u64>,
     /// What a peer has sent this hub, and the revision at which it did.
     pub relay: Option<(Relay, i64)>,
     pub revision: i64,
@@ -257,9 +259,15 @@ impl Store {
     /// Publishes this hub's status and reads the rest. One transaction does both, because etcd 3.4
     /// can answer even a linearizable read from the past after a pause, but never a write.
     /// It does neither if etcd does not name this federation.
-    pub async fn survey(&self, hub: u8, status: HubStatus) -> Result<Option<Survey>, Error> {
+    pub async fn survey(
+        &self,
+        hub: u8,
+        status: HubStatus,
+        delay_ms: Option<u64>,
+    ) -> Result<Option<Survey>, Error> {
         let ops = [
-            Op::put(format!("tamsin/mark/{hub}"), encode(&status)),
+            // The delay comes last, so a mark that an earlier release has stored still gives a status.
+            Op::put(format!("tamsin/mark/{hub}"), encode(&(status, delay_ms))),
             Op::get(head_key()),
             Op::range(under("tamsin/mark/")),
             Op::get(relay_key(hub)),
@@ -272,6 +280,7 @@ impl Store {
         Ok(Some(Survey {
             head: head(reply.found(1))?,
             statuses: statuses(reply.found(2)),
+            delays_ms: delays_ms(reply.found(2)),
             relay,
             revision: reply.header.revision,
         }))
@@ -284,6 +293,7 @@ impl Store {
         Ok(Survey {
             head: head(reply.found(0))?,
             statuses: statuses(reply.found(1)),
+            delays_ms: delays_ms(reply.found(1)),
             relay: None,
             revision: reply.header.revision,
         })
@@ -457,11 +467,20 @@ pub(crate) fn under(prefix: &str) -> Range<String> {
 }
 
 fn statuses(found: &[KeyValue]) -> BTreeMap<u8, (HubStatus, i64)> {
-    let parse = |found: &KeyValue| {
-        let hub = found.key.rsplit('/').next()?.parse().ok()?;
-        Some((hub, (decode(found).ok()?, found.mod_revision)))
+    let parse = |found| Some((hub_of(found)?, (decode(found).ok()?, found.mod_revision)));
+    found.iter().filter_map(parse).collect()
+}
+
+fn delays_ms(found: &[KeyValue]) -> BTreeMap<u8, u64> {
+    let parse = |found| {
+        let (_, delay_ms): (HubStatus, Option<u64>) = decode(found).ok()?;
+        Some((hub_of(found)?, delay_ms?))
     };
     found.iter().filter_map(parse).collect()
+}
+
+fn hub_of(mark: &KeyValue) -> Option<u8> {
+    mark.key.rsplit('/').next()?.parse().ok()
 }
 
 fn head(found: &[KeyValue]) -> Result<Option<Head>, Error> {

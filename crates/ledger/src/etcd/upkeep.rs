@@ -86,7 +86,9 @@ impl Upkeep {
         let replica = &*self.replica.clone();
         let status = self.status().await?;
         let began_at = absence::now();
-        let Some(mut survey) = replica.store.survey(replica.hub, status).await? else {
+        let delay = replica.delay.get().filter(|_| !replica.view().is_resting);
+        let delay_ms = delay.map(|delay| delay.end().as_millis() as u64);
+        let Some(mut survey) = replica.store.survey(replica.hub, status, delay_ms).await? else {
             self.at_head = false;
             return super::owner::claim(replica).await;
         };

@@ -95,6 +95,7 @@ messages! {
     Status {}
     StatusReply {
         header: Header = (message, required, tag = 1),
+        version: String = (string, tag = 2),
         leader: u64 = (uint64, tag = 4),
         raft_index: u64 = (uint64, tag = 5),
         is_learner: bool = (bool, tag = 10),

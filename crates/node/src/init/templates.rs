@@ -40,6 +40,10 @@ lease = "{lease}"
 # of AUROC. Set it to 0 to answer whatever they are worth.
 # min_serving_share = 0.9
 
+# The risk at and above which this hospital alerts. `tamsin evaluate` suggests one. Until you set it, it
+# is 0.03, and the CDS Hooks card of such a risk is a "warning" and not "critical".
+# alert_threshold = 0.05
+
 # Earlier releases stored ids with outer spaces. Up to this width, each id is also looked for in such
 # spellings, which makes long lists slower. Use 0 only if no hospital ever loaded such an id.
 padded_id_width = {padded_id_width}
@@ -84,6 +88,11 @@ rewritten_ids = {rewritten_ids}
 # roles_claim = "groups"
 # roles = {{ privacy-office = ["erase"], internal-audit = ["audit"] }}
 # session_lifetime = "8h"
+
+# Takes the CDS Hooks calls that this EHR signs. `keys` is the URL or the file of its JWK Set.
+# [[cds_clients]]
+# issuer = "https://ehr.hospital.example"
+# keys = "https://ehr.hospital.example/jwks.json"
 
 # Reports each erasure when it completes, and when it is at risk of running late.
 # [webhook]
@@ -141,6 +150,10 @@ lease = "{lease}"
 # How much more one site may add in a year, for bursts such as a national registry's first list.
 # If you lower site_quota_mib, this is 0 unless you set it.
 # site_reserve_mib = 24576
+
+# The sites collect a version's bases from the other hubs once this hub, as leader, would have to send
+# more than this of them in all. By default that is what its line carries in 75 ms, from 512 to 8192 KiB.
+# list_covers_from_kib = 512
 
 [founding]
 # With features.toml and learner.toml, what the federation started out with. None of it can be edited:

@@ -4,8 +4,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tamsin_protocol::{Answer, LogIndex, Reply, ToHub, ToSite};
 
+use crate::timeline::Described;
+
 /// A message of either direction.
-pub trait Message: Serialize + DeserializeOwned {
+pub trait Message: Serialize + DeserializeOwned + Described {
     /// Whether messages of this direction may arrive compressed. A hub must know what a message will
     /// cost it from the bytes that it has read, so sites compress nothing.
     const MAY_BE_PACKED: bool = false;

@@ -11,6 +11,7 @@ use tokio::time::timeout;
 
 use super::{Message, OUTBOX_MESSAGES, Overtaking, PACKED};
 use crate::link::FrameWriter;
+use crate::timeline;
 
 const KEEPALIVE: Duration = Duration::from_secs(1);
 /// Messages get the chance to overtake whenever a busy link has taken this many more bytes.
@@ -109,11 +110,12 @@ impl<M: Message> Sender<M> {
     }
 
     fn envelope(&self, message: M) -> io::Result<Vec<u8>> {
-        let plain = postcard::to_stdvec(&(self.frames.format(), &message));
-        let plain = plain.map_err(io::Error::other)?;
-        if message.is_repetitive() && plain.len() >= PACKED_BYTES_MIN {
-            return Ok([&[PACKED], &pack(&plain)[..]].concat());
+        let bytes = postcard::to_stdvec(&(self.frames.format(), &message));
+        let mut bytes = bytes.map_err(io::Error::other)?;
+        if message.is_repetitive() && bytes.len() >= PACKED_BYTES_MIN {
+            bytes = [&[PACKED], &pack(&bytes)[..]].concat();
         }
-        Ok(plain)
+        timeline::message("sent", &message, bytes.len());
+        Ok(bytes)
     }
 }

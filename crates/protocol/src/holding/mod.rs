@@ -16,6 +16,7 @@ mod ancestry;
 mod checksum;
 #[cfg(test)]
 mod histories;
+mod losses;
 mod seal;
 #[cfg(test)]
 mod tests;
@@ -24,11 +25,10 @@ use std::collections::BTreeSet;
 
 pub use ancestry::{Ancestors, Stamp};
 pub use checksum::{Checksum, RowHash};
+use losses::{LOSSES_MAX, Losses};
 pub use seal::Seal;
 use serde::{Deserialize, Serialize};
 
-/// How many losses of one patient's records are kept apart. Further ones are added to the last.
-const LOSSES_MAX: usize = 3;
 /// How many corrections are remembered while records are missing.
 const CORRECTIONS_MAX: usize = 32;
 
@@ -40,7 +40,7 @@ pub struct Holding {
     held: Checksum,
     /// Records that were acknowledged, and are not known to be among those held. Unused places are
     /// empty, except that the last has the [mark](Checksum::write_off_mark) of the latest write-off, if any.
-    lost: [Checksum; LOSSES_MAX],
+    lost: Losses,
     /// Only a frame keeps these, so they take no part in telling whether two holdings are the same.
     #[serde(skip)]
     pub ancestors: Ancestors,
@@ -55,7 +55,7 @@ pub struct Holding {
 
 impl PartialEq for Holding {
     fn eq(&self, other: &Self) -> bool {
-        (self.stamp, self.held, self.lost) == (other.stamp, other.held, other.lost)
+        (self.stamp, self.held, &*self.lost) == (other.stamp, other.held, &*other.lost)
     }
 }
 
@@ -166,7 +166,9 @@ impl Load<'_> {
         let is_withheld = self.withhold.unwrap_or(base.is_withheld());
         let needs_mark = gives_up_rows || is_withheld != base.is_withheld();
         let mark = needs_mark.then(|| Checksum::write_off_mark(base.stamp, is_withheld));
-        next.lost[LOSSES_MAX - 1] = mark.or(base.write_off_mark()).unwrap_or_default();
+        if let Some(mark) = mark.or(base.write_off_mark()) {
+            next.lost[LOSSES_MAX - 1] = mark;
+        }
         for sum in base.checksums().filter(is_lost) {
             next.lose(sum);
         }
@@ -378,7 +380,7 @@ impl Holding {
     }
 
     fn losses(&self) -> impl Iterator<Item = Checksum> {
-        self.lost.into_iter().filter(Checksum::has_rows)
+        self.lost.iter().copied().filter(Checksum::has_rows)
     }
 
     /// Oldest first.

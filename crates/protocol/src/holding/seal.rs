@@ -50,7 +50,7 @@ impl Seal {
         Holding {
             stamp: Stamp::from_bytes(version),
             held: decode(held),
-            lost: lost.map(|lost| lost.map(decode).unwrap_or_default()),
+            lost: lost.map(|lost| lost.map(decode).unwrap_or_default()).into(),
             ..Holding::default()
         }
     }

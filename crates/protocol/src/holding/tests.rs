@@ -345,7 +345,7 @@ fn late_rows_do_not_pass_for_a_lost_one() {
     assert!(World::after([Step::Load(lost), Step::Wipe, Step::Load(export)]).is_missing());
 }
 
-/// A known issue: see `journal/records_missing_never_clears.md`.
+/// A known issue: see `journal/bugs/records_missing_never_clears.md`.
 #[test]
 #[should_panic(expected = "every row is back")]
 fn a_long_stay_is_recognised_although_late_rows_have_filled_all_gaps() {

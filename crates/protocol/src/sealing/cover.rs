@@ -103,6 +103,19 @@ impl Cover {
         self.parts.iter().map(fingerprint).collect()
     }
 
+    pub(crate) fn part_count(&self) -> usize {
+        self.parts.len()
+    }
+
+    /// All of it, for a hospital that has no earlier cover of its maker.
+    pub(crate) fn whole(&self) -> CoverChange {
+        CoverChange {
+            remainder: self.remainder,
+            stretches: self.parts.iter().cloned().map(Stretch::New).collect(),
+            signature: self.signature,
+        }
+    }
+
     /// How it differs from the cover whose [parts](Self::part_fingerprints) are `known`. The caller
     /// keeps this cover's `own` fingerprints, so that it is not hashed again for every hospital.
     pub fn change_from(&self, own: &[Digest], known: &[Digest]) -> CoverChange {

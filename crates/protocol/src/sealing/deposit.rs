@@ -23,6 +23,14 @@ pub enum PieceSize {
     Large,
 }
 
+impl Deposit {
+    /// Whether it is a long piece that adds no event by itself. No client's answer may rest on the reply to
+    /// it, so that reply waits for no keeper. The one to the batch's last piece covers it.
+    pub fn is_mere_part(&self) -> bool {
+        self.prefix == self.after.prefix && self.piece.len() >= PieceSize::Small.content_bytes()
+    }
+}
+
 impl PieceSize {
     /// How much of a batch one piece has at most.
     pub const fn content_bytes(self) -> usize {

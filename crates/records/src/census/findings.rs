@@ -1,4 +1,4 @@
-//! What makes records grossly implausible. journal/a-load-as-a-whole.md has the evidence for each
+//! What makes records grossly implausible. journal/decisions/a-load-as-a-whole.md has the evidence for each
 //! threshold.
 
 use super::usual::USUAL;

@@ -2,7 +2,7 @@
 //!
 //! One patient may be outside it, but a quarter of a hospital's values are not. Each limit is a
 //! round number between the values of Tamsin's unit and those of the other units in use, such as
-//! kPa, µmol/L or a fraction. journal/a-load-as-a-whole.md says which units it cannot tell apart.
+//! kPa, µmol/L or a fraction. journal/decisions/a-load-as-a-whole.md says which units it cannot tell apart.
 
 use std::ops::Range;
 

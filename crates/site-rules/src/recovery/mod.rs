@@ -179,6 +179,7 @@ impl Recovery {
             (ToSite::Reply(id, reply), Step::Vouched) => core.finish(id, Outcome::Reply(reply)),
             (ToSite::Reply(_, Reply::Erased(pseudonyms)), _) => {
                 core.erased_strays.extend(pseudonyms);
+                core.strays_refused_in = Some(self.history.head.head.epoch);
                 return Err(None);
             }
             (ToSite::Reply(_, Reply::Unavailable(reason)), _) => {

@@ -141,6 +141,13 @@ impl Serving {
         Some(extent.shortfall?.worth)
     }
 
+    /// Whether they are worth a [handover](tamsin_protocol::handover).
+    pub(crate) fn needs_members(&self) -> bool {
+        let current = self.current.load();
+        let model = current.as_ref().and_then(|it| it.model.as_ref().ok());
+        model.is_some_and(|(_, extent)| extent.needs_members())
+    }
+
     /// The hospitals whose members the newest version has, and this site does not serve.
     pub(crate) fn left_out(&self) -> Vec<LeftOut> {
         let current = self.current.load();

@@ -246,7 +246,7 @@ impl Systems {
 
     /// Whether `id` is in a system in which another hospital numbers its own patients: that hospital's
     /// `site-N`, or a URI that it has declared and that has no plain name, such as `national`.
-    pub(crate) fn is_of_another_hospital(&self, id: &PatientId) -> bool {
+    pub fn is_of_another_hospital(&self, id: &PatientId) -> bool {
         self.is_of_one_hospital(id) && self.is_foreign(id)
     }
 

@@ -4,6 +4,7 @@
 //! own. Nothing here changes an answer, and it does nothing while a table fits in memory.
 
 use tamsin_protocol::{Entry, Event, Identifier, Pseudonym};
+use tamsin_tables::{PART_ROWS, THREADS_MAX};
 
 use crate::{State, ends};
 
@@ -14,9 +15,15 @@ impl State {
         self.persons.links.read_identifiers_ahead(identifiers);
     }
 
-    /// The same for the identifiers of `lists` that are to be linked, and for their first pairs.
+    /// The same without the numbers on their charts, which cost the most to look for.
+    pub fn read_ends_ahead(&self, identifiers: impl Iterator<Item = Pseudonym> + Clone) {
+        self.erasures.read_indexes_ahead(identifiers.clone());
+        self.persons.links.read_neighbours_ahead(identifiers);
+    }
+
+    /// That for the identifiers of `lists` that are to be linked, and also their first pairs.
     pub fn read_lists_ahead(&self, lists: &[Vec<Identifier>]) {
-        self.read_ahead(lists.iter().flatten().map(|end| end.pseudonym));
+        self.read_ends_ahead(lists.iter().flatten().map(|end| end.pseudonym));
         let pairs = lists.iter().filter_map(|list| list.first_chunk());
         self.persons
             .links
@@ -47,18 +54,17 @@ impl State {
 
     pub(crate) fn read_ahead_for(&self, event: &Event) {
         match event {
-            Event::Enrol { pseudonyms, .. } => {
-                self.erasures.read_indexes_ahead(pseudonyms.iter().copied());
-                self.erasures.read_holders_ahead(pseudonyms.iter().copied());
-            }
-            Event::Confirm { seals, .. } => {
-                let pseudonyms = seals.iter().map(|&(pseudonym, _)| pseudonym);
-                self.erasures.read_holders_ahead(pseudonyms);
-            }
             Event::Erase { requests, .. } => {
                 let pseudonyms = requests.iter().map(|request| request.pseudonym);
-                self.read_ahead(pseudonyms.clone());
-                self.erasures.read_holders_ahead(pseudonyms);
+                self.persons
+                    .links
+                    .read_identifiers_ahead(pseudonyms.clone());
+                // A long list's other rows are read side by side where they are needed.
+                let has_reprieves = self.serving.reprieves.duration_ms() > 0;
+                if requests.len() < THREADS_MAX * PART_ROWS || has_reprieves {
+                    self.erasures.read_indexes_ahead(pseudonyms.clone());
+                    self.erasures.read_holders_ahead(pseudonyms);
+                }
             }
             Event::Unenrol { pseudonyms, .. } => {
                 self.erasures.read_indexes_ahead(pseudonyms.iter().copied());
@@ -66,8 +72,7 @@ impl State {
             }
             Event::Assign(count) => self.erasures.read_unassigned_ahead(*count),
             Event::Link(links) => {
-                self.erasures
-                    .read_indexes_ahead(links.iter().flat_map(|link| link.ends));
+                self.read_ends_ahead(links.iter().flat_map(|link| link.ends));
                 self.persons
                     .links
                     .read_pairs_ahead(links.iter().map(|link| link.ends));

@@ -4,25 +4,36 @@ use std::iter::repeat_n;
 
 use tamsin_protocol::{Account, ErasureRequest, LogIndex, Origin, Pseudonym, SiteId};
 
+use super::indexes::Before;
 use super::{Erasure, ErasureKey, Erasures};
 
 impl Erasures {
+    /// What [`Self::accept`] must be told with each of these `requests`.
+    pub(crate) fn begin_accepting(&mut self, requests: &[ErasureRequest]) -> Vec<Before> {
+        let pseudonyms = Vec::from_iter(requests.iter().map(|request| request.pseudonym));
+        self.indexes.begin_batch(&pseudonyms)
+    }
+
+    /// Call this after the last of them. There were `count_before` erasures before the first.
+    pub(crate) fn end_accepting(&mut self, count_before: usize) {
+        let row = |index| (self.all.at(index).0, index as u32);
+        let rows = Vec::from_iter((count_before..self.all.len()).map(row));
+        self.indexes.end_batch(rows);
+    }
+
     pub(crate) fn accept(
         &mut self,
         log_index: LogIndex,
         taken_at: SiteId,
-        request: ErasureRequest,
+        (request, before): (ErasureRequest, Before),
         restored: bool,
     ) {
-        if let Some(index) = self.indexes.get(request.pseudonym) {
+        let index = self.all.len();
+        let next = u32::try_from(index).expect("there are fewer than four billion erasures");
+        if let Some(index) = self.indexes.add(request.pseudonym, before, next) {
             self.changes.push(index);
             return self.accept_again(log_index, index as usize, request);
         }
-        let index = self.all.len();
-        self.indexes.insert(
-            request.pseudonym,
-            u32::try_from(index).expect("there are fewer than four billion erasures"),
-        );
         let erasure = Erasure {
             taken_at,
             asked_at: request.asked_at.unwrap_or(taken_at),

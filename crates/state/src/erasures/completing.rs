@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use tamsin_protocol::{Finding, LogIndex, Pseudonym, Stage};
+use tamsin_tables::{filter_map_in_parts, in_parts};
 
 use super::{ErasureKey, Erasures, Located, STEP_ERASURES};
 
@@ -29,20 +30,23 @@ impl Erasures {
     }
 
     /// The open erasures whose persons these identifiers' steps have finished. Each person is judged
-    /// once, or a large one would cost the cube of its size.
+    /// once in each part, or a large one would cost the cube of its size.
     pub(crate) fn newly_done(&self, stepped: &[usize]) -> Vec<Located> {
-        let done = stepped.iter().copied().filter(|&index| self.is_done(index));
-        let mut verdicts = BTreeMap::new();
-        let is_done = |&index: &usize| {
-            let judge = || (self.persons.members(index)).all(|member| self.is_done(member));
-            self.all.at(index).1.completed == 0
-                && match self.persons.number(index) {
-                    Some(person) => *verdicts.entry(person).or_insert_with(judge),
-                    None => judge(),
-                }
-        };
-        let done = self.persons.dependents(done).into_iter().filter(is_done);
-        done.map(|index| self.located(index)).collect()
+        let done = filter_map_in_parts(stepped, |&index| self.is_done(index).then_some(index));
+        let finished = in_parts(&self.persons.dependents(done.into_iter()), |part| {
+            let mut verdicts = BTreeMap::new();
+            let is_done = |&index: &usize| {
+                let judge = || (self.persons.members(index)).all(|member| self.is_done(member));
+                self.all.at(index).1.completed == 0
+                    && match self.persons.number(index) {
+                        Some(person) => *verdicts.entry(person).or_insert_with(judge),
+                        None => judge(),
+                    }
+            };
+            let done = part.iter().copied().filter(is_done);
+            Vec::from_iter(done.map(|index| self.located(index)))
+        });
+        finished.concat()
     }
 
     pub(crate) fn mark_complete(&mut self, log_index: LogIndex, done: Vec<Located>) {

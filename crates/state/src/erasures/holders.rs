@@ -21,17 +21,18 @@ impl Erasures {
         pseudonyms: &[Pseudonym],
     ) -> Vec<Pseudonym> {
         let mut gained = Vec::new();
-        for &pseudonym in pseudonyms {
-            let Some(index) = self.assigned_index(pseudonym) else {
-                self.add_holder(site, pseudonym);
-                continue;
-            };
+        let erased = self.add_holder(site, pseudonyms);
+        let is_erased = |pseudonym: &&Pseudonym| erased.binary_search(pseudonym).is_ok();
+        for &pseudonym in pseudonyms.iter().filter(is_erased) {
+            let index = self.index_of(pseudonym);
             if let RosterStatus::Held(_) = self.listing_at(site, index) {
                 if let Some(fence) = self.current_fence(index) {
                     let key = (index as u32, fence.fenced);
                     self.earlier_fences.insert(key, fence.cleared);
                 }
-                self.add_pending(log_index, site, index, RosterStatus::Attested);
+                self.add_pending(log_index, site, index);
+                (self.debtors).insert((index as u32, site), Arc::new(RosterStatus::Attested));
+                *self.tainted_slots.entry(index).or_default() += 1;
                 self.toggle_listing(site, (pseudonym, RosterStatus::Owed));
                 gained.push(index);
             }
@@ -53,27 +54,26 @@ impl Erasures {
     /// The same as [`Self::assign`], for the oldest `count` of them.
     pub(crate) fn assign_some(&mut self, log_index: LogIndex, count: usize) {
         let indexes = self.assigned..self.assigned + count.min(self.unassigned());
-        for index in indexes.clone() {
-            let holders = self.take_holders(index);
+        let mut debts = Vec::with_capacity(indexes.len());
+        for (index, row) in indexes.clone().zip(self.take_holders(indexes.clone())) {
+            let holders = self.debts_of(index, row.as_deref().unwrap_or_default());
             for &(site, counted) in &holders {
-                self.add_pending(log_index, site, index, counted);
+                self.add_pending(log_index, site, index);
+                debts.push(((index as u32, site), Arc::new(counted)));
             }
             if holders.is_empty() {
                 self.all.at_mut(index).1.cleared = log_index;
                 self.fence_unless_delayed(log_index, index);
+            } else {
+                self.tainted_slots.insert(index, holders.len() as u16);
             }
         }
+        self.debtors.insert_all(debts);
         self.assigned = indexes.end;
         self.complete_if_done(log_index, indexes);
     }
 
-    fn add_pending(
-        &mut self,
-        log_index: LogIndex,
-        site: SiteId,
-        index: usize,
-        counted: RosterStatus,
-    ) {
+    fn add_pending(&mut self, log_index: LogIndex, site: SiteId, index: usize) {
         let (id, _) = self.all.at(index);
         let pending = self.pending.entry(site).or_default();
         pending.last = log_index;
@@ -86,8 +86,6 @@ impl Erasures {
         pending.held.insert(index as u32, ());
         pending.uncleared.push_back((log_index, index));
         pending.owed.insert(index);
-        self.debtors.insert((index as u32, site), Arc::new(counted));
-        *self.tainted_slots.entry(index).or_default() += 1;
     }
 
     /// The slot of `site` is not clean until the site has acted on the entry at `log_index`.

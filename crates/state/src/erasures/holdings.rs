@@ -4,9 +4,12 @@
 //! The assignment moves it to `debtors`, where a storm's rows lie side by side. So an erasure costs one
 //! read of the large table, and nothing that follows costs another.
 
+use std::borrow::Cow;
+use std::ops::Range;
 use std::sync::Arc;
 
-use tamsin_protocol::{Pseudonym, RosterStatus, Seal, SiteId};
+use tamsin_protocol::{Pseudonym, RosterStatus, Seal, SiteId, fingerprint};
+use tamsin_tables::map_in_parts;
 
 use super::Erasures;
 
@@ -16,6 +19,18 @@ pub(super) type Holders = Arc<[(SiteId, Option<Seal>)]>;
 /// What the [digests](super::roster_digests) count an erased patient as, while the site owes the erasure.
 /// It is `Attested` for a stay, and for a patient who came back on the roster after the erasure.
 pub(super) type Counted = Arc<RosterStatus>;
+
+/// So many patients are worth waking a thread.
+const PATIENTS_A_JOB: usize = 128;
+
+/// What an enrolment or a confirmation does to one patient.
+enum Change {
+    Nothing,
+    /// The patient has no row, and gets none.
+    NoRow,
+    /// The new row, and the exclusive or of the site's digest before and after.
+    Row(Holders, u64),
+}
 
 impl Erasures {
     /// The holders of a patient whose erasure is not assigned, in order.
@@ -42,15 +57,90 @@ impl Erasures {
         Some(holding != RosterStatus::Held(None))
     }
 
-    /// Adds `site` to the holders of a patient whose erasure is not assigned.
-    pub(super) fn add_holder(&mut self, site: SiteId, pseudonym: Pseudonym) {
-        let row = self.holders.get(pseudonym).unwrap_or_default();
-        if let Err(place) = row.binary_search_by_key(&site, |&(holder, _)| holder) {
+    /// Adds `site` to the holders of these patients. Returns, in order, those whose erasures are assigned,
+    /// and who therefore have no row.
+    pub(super) fn add_holder(&mut self, site: SiteId, pseudonyms: &[Pseudonym]) -> Vec<Pseudonym> {
+        let mut patients = Vec::from_iter(pseudonyms.iter().map(|&pseudonym| (pseudonym, ())));
+        patients.sort_unstable();
+        patients.dedup();
+        self.change_holders(site, &patients, |this, pseudonym, ()| {
+            let index = this.indexes.get_once(pseudonym);
+            if index.is_some_and(|index| (index as usize) < this.assigned) {
+                return Change::NoRow;
+            }
+            let row = this.holders.find_once(pseudonym);
+            let row: &[_] = row.as_deref().map_or(&[], |row| row);
+            let Err(place) = row.binary_search_by_key(&site, |&(holder, _)| holder) else {
+                return Change::Nothing;
+            };
             let (before, after) = row.split_at(place);
-            let row = [before, &[(site, None)], after].concat();
-            self.holders.insert(pseudonym, row.into());
-            self.toggle_listing(site, (pseudonym, RosterStatus::Held(None)));
+            let row = before
+                .iter()
+                .chain([&(site, None)])
+                .chain(after)
+                .copied()
+                .collect();
+            Change::Row(row, fingerprint((pseudonym, RosterStatus::Held(None))))
+        })
+    }
+
+    /// Of several seals for one patient, the last counts.
+    pub(crate) fn confirm(&mut self, site: SiteId, seals: &[(Pseudonym, Seal)]) {
+        let latest_first = seals.iter().rev();
+        let mut seals = Vec::from_iter(latest_first.map(|(pseudonym, seal)| (*pseudonym, seal)));
+        seals.sort_by_key(|&(pseudonym, _)| pseudonym);
+        seals.dedup_by_key(|&mut (pseudonym, _)| pseudonym);
+        let without_row = self.change_holders(site, &seals, |this, pseudonym, &seal| {
+            let Some(row) = this.holders.find_once(pseudonym) else {
+                return Change::NoRow;
+            };
+            let own = row.iter().find(|&&(holder, _)| holder == site);
+            let Some(&(_, before)) = own.filter(|(_, before)| *before != Some(seal)) else {
+                return Change::Nothing;
+            };
+            let confirmed =
+                |&(holder, old)| (holder, if holder == site { Some(seal) } else { old });
+            let listed = |seal| fingerprint((pseudonym, RosterStatus::Held(seal)));
+            let row = row.iter().map(confirmed).collect();
+            Change::Row(row, listed(before) ^ listed(Some(seal)))
+        });
+        seals.retain(|(pseudonym, _)| without_row.binary_search(pseudonym).is_ok());
+        for (pseudonym, &seal) in seals {
+            if let Some(before) = self.holding(site, pseudonym) {
+                let after = RosterStatus::Held(Some(seal));
+                self.relist(site, pseudonym, before, after);
+                let index = self.index_of(pseudonym) as u32;
+                self.debtors.insert((index, site), Arc::new(after));
+            }
         }
+    }
+
+    /// Works out the `change` of each of the ordered and distinct `patients` side by side, and then makes
+    /// them all. Returns those who have no row.
+    fn change_holders<T: Copy + Sync>(
+        &mut self,
+        site: SiteId,
+        patients: &[(Pseudonym, T)],
+        change: impl Fn(&Self, Pseudonym, T) -> Change + Sync,
+    ) -> Vec<Pseudonym> {
+        let jobs = Vec::from_iter(patients.chunks(PATIENTS_A_JOB));
+        let changes = self.holders.side_by_side(&jobs, |patients| {
+            Vec::from_iter(patients.iter().map(|&(id, with)| change(self, id, with)))
+        });
+        let (mut rows, mut digests, mut without_row) = (Vec::new(), Vec::new(), Vec::new());
+        for (&(pseudonym, _), change) in patients.iter().zip(changes.into_iter().flatten()) {
+            match change {
+                Change::Nothing => {}
+                Change::NoRow => without_row.push(pseudonym),
+                Change::Row(row, digest) => {
+                    rows.push((pseudonym, row));
+                    digests.push((pseudonym, digest));
+                }
+            }
+        }
+        self.holders.insert_all(rows);
+        self.change_digests(site, &digests);
+        without_row
     }
 
     /// The patient must not be confirmed.
@@ -70,31 +160,32 @@ impl Erasures {
         self.toggle_listing(site, (pseudonym, RosterStatus::Held(None)));
     }
 
-    pub(crate) fn confirm(&mut self, site: SiteId, pseudonym: Pseudonym, seal: Seal) {
-        let Some(before) = self.holding(site, pseudonym) else {
-            return;
-        };
-        let after = RosterStatus::Held(Some(seal));
-        self.relist(site, pseudonym, before, after);
-        if let Some(row) = self.holders.get(pseudonym) {
-            let confirmed =
-                |&(holder, old)| (holder, if holder == site { Some(seal) } else { old });
-            let row = row.iter().map(confirmed).collect();
-            self.holders.insert(pseudonym, row);
-        } else {
-            let index = self.index_of(pseudonym) as u32;
-            self.debtors.insert((index, site), Arc::new(after));
+    /// Removes and returns the rows of the patients whose erasures are being assigned.
+    pub(super) fn take_holders(&mut self, indexes: Range<usize>) -> Vec<Option<Holders>> {
+        // In the order of the table, each search finds the path of the last in the processor's cache.
+        let mut patients = Vec::from_iter(indexes.map(|index| self.all.at(index).0).zip(0..));
+        patients.sort_unstable();
+        let found = map_in_parts(&patients, |&(pseudonym, _)| {
+            self.holders.find_once(pseudonym).map(Cow::into_owned)
+        });
+        let mut rows = vec![None; patients.len()];
+        for ((pseudonym, place), row) in patients.into_iter().zip(found) {
+            if row.is_some() {
+                self.holders.remove(pseudonym);
+            }
+            rows[place] = row;
         }
+        rows
     }
 
-    /// Removes the row of a patient whose erasure is being assigned. Returns the sites that owe it, each
-    /// with what its digests count the patient as.
-    pub(super) fn take_holders(&mut self, index: usize) -> Vec<(SiteId, RosterStatus)> {
+    /// The sites that owe the erasure at `index`, whose patient had this `row`. Each comes with what its
+    /// digests count the patient as.
+    pub(super) fn debts_of(
+        &mut self,
+        index: usize,
+        row: &[(SiteId, Option<Seal>)],
+    ) -> Vec<(SiteId, RosterStatus)> {
         let (pseudonym, erasure) = self.all.at(index);
-        let row = self.holders.get(pseudonym).unwrap_or_default();
-        if !row.is_empty() {
-            self.holders.remove(pseudonym);
-        }
         let held = (row.iter()).map(|&(site, seal)| (site, RosterStatus::Held(seal)));
         if !pseudonym.is_stay() {
             return held.collect();

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use tamsin_protocol::{Claim, LogIndex, Pseudonym};
 
+use super::persons::ordered;
 use super::{ErasureKey, Erasures, Located};
 
 /// What an erasure waits for.
@@ -70,7 +71,7 @@ impl Erasures {
             let index = self.index_of(pseudonym);
             due.extend(self.held.remove(&index).map(|_| index));
         }
-        due
+        ordered(due)
     }
 
     /// The most that all the holders of one erased identifier have done.

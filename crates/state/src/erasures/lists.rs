@@ -7,6 +7,7 @@ use itertools::Itertools;
 use tamsin_protocol::{LogIndex, Pseudonym, SiteId};
 use tamsin_tables::List;
 
+use super::persons::ordered;
 use super::{Age, Erasure, Erasures, Located};
 
 impl Erasures {
@@ -121,6 +122,7 @@ impl Erasures {
             .flat_map(|index| self.persons.members(index))
             .collect_vec();
         amended.extend(members);
+        let mut amended = ordered(amended);
         amended.retain(is_open);
         self.changes
             .extend(amended.into_iter().map(|index| index as u32));

@@ -9,6 +9,7 @@ mod fences;
 mod holders;
 mod holdings;
 mod holds;
+mod indexes;
 pub(crate) mod late_holdings;
 mod lists;
 mod located;
@@ -139,7 +140,7 @@ pub struct Erasures {
     /// In order of acceptance.
     all: List<(Pseudonym, Erasure)>,
     /// Where each is in `all`.
-    indexes: Map<Pseudonym, u32, { 1 << 19 }>,
+    indexes: indexes::Indexes,
     /// How many of `all` have been assigned to their holders.
     assigned: usize,
     /// The indexes in `all` of those that were asked for, and are not complete.

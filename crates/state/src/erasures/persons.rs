@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tamsin_protocol::LogIndex;
-use tamsin_tables::{List, Map, tables};
+use tamsin_tables::{List, Map, in_parts, tables};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct ErasedPersons {
@@ -96,24 +96,33 @@ impl ErasedPersons {
         (0..count).map(move |place| members.as_ref().map_or(index, |all| all[place] as usize))
     }
 
-    /// The erasures that wait for any of these, themselves among them. Each person is gone through
+    /// The erasures that wait for any of these, themselves among them, in order. Each person is gone through
     /// once, however many of its erasures are given.
-    pub(crate) fn dependents(&self, indexes: impl Iterator<Item = usize>) -> BTreeSet<usize> {
-        let mut dependents: BTreeSet<usize> = indexes.collect();
-        let persons = dependents.iter().flat_map(|&index| {
-            let listings = self.listings.group((index as u32, 0), |(listed, _)| listed);
-            listings.map(|((_, person), ())| person)
+    pub(crate) fn dependents(&self, indexes: impl Iterator<Item = usize>) -> Vec<usize> {
+        let mut dependents = ordered(indexes.collect());
+        let persons = in_parts(&dependents, |part| {
+            let listings = part
+                .iter()
+                .flat_map(|&index| self.listings.group((index as u32, 0), |(listed, _)| listed));
+            Vec::from_iter(listings.map(|((_, person), ())| person as usize))
         });
-        for person in persons.collect::<BTreeSet<u32>>() {
-            let (_, members) = self.all.at(person as usize);
+        for person in ordered(persons.concat()) {
+            let (_, members) = self.all.at(person);
             let members = members.iter().map(|&member| member as usize);
-            dependents.extend(members.filter(|&member| self.number(member) == Some(person)));
+            dependents.extend(members.filter(|&member| self.number(member) == Some(person as u32)));
         }
-        dependents
+        ordered(dependents)
     }
 
     /// Tells persons apart. An erasure that stands alone has none.
     pub(crate) fn number(&self, index: usize) -> Option<u32> {
         self.of.get(index as u32)
     }
+}
+
+/// Each of `indexes` once, in order.
+pub(super) fn ordered(mut indexes: Vec<usize>) -> Vec<usize> {
+    indexes.sort_unstable();
+    indexes.dedup();
+    indexes
 }

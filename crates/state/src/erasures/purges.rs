@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tamsin_protocol::{LogIndex, Pseudonym, SiteId};
+use tamsin_tables::{filter_map_in_parts, in_parts};
 
 use super::{Erasures, Located, by_site};
 
@@ -62,12 +63,15 @@ impl Erasures {
 
     /// Each purge that these identifiers' steps have finished, dated by its own holders.
     pub(crate) fn newly_purged(&self, stepped: &[usize]) -> Vec<Purge> {
-        let purged = stepped
-            .iter()
-            .copied()
-            .filter(|&index| self.is_purged(index));
+        let purged = filter_map_in_parts(stepped, |&index| self.is_purged(index).then_some(index));
+        let waiting = self.persons.dependents(purged.into_iter());
+        let finished = in_parts(&waiting, |part| self.finished_purges(part));
+        finished.into_iter().flatten().collect()
+    }
+
+    fn finished_purges(&self, indexes: &[usize]) -> Vec<Purge> {
         let (mut verdicts, mut finished) = (BTreeMap::new(), Vec::new());
-        for index in self.persons.dependents(purged) {
+        for &index in indexes {
             let erasure = self.all.at(index).1;
             if erasure.purged != 0 {
                 continue;

@@ -71,14 +71,26 @@ impl Erasures {
     }
 
     fn change_digest(&mut self, site: SiteId, pseudonym: Pseudonym, change: u64) {
-        let bucket = bucket_of(pseudonym, BUCKETS_MAX);
-        let key = (site, (bucket / DIGESTS_PER_ROW) as u16);
-        if let Some(row) = self.roster_digests.get_mut(key) {
-            Arc::make_mut(row)[bucket % DIGESTS_PER_ROW] ^= change;
-        } else {
-            let mut row = [0; DIGESTS_PER_ROW];
-            row[bucket % DIGESTS_PER_ROW] = change;
-            self.roster_digests.insert(key, row.into());
+        self.change_digests(site, &[(pseudonym, change)]);
+    }
+
+    /// Patients who are in order share the search for their row.
+    pub(super) fn change_digests(&mut self, site: SiteId, changes: &[(Pseudonym, u64)]) {
+        let row_of = |pseudonym| bucket_of(pseudonym, BUCKETS_MAX) / DIGESTS_PER_ROW;
+        for changes in changes.chunk_by(|one, next| row_of(one.0) == row_of(next.0)) {
+            let change_all = |row: &mut [u64]| {
+                for &(pseudonym, change) in changes {
+                    row[bucket_of(pseudonym, BUCKETS_MAX) % DIGESTS_PER_ROW] ^= change;
+                }
+            };
+            let key = (site, row_of(changes[0].0) as u16);
+            if let Some(row) = self.roster_digests.get_mut(key) {
+                change_all(Arc::make_mut(row));
+            } else {
+                let mut row = [0; DIGESTS_PER_ROW];
+                change_all(&mut row);
+                self.roster_digests.insert(key, row.into());
+            }
         }
     }
 }

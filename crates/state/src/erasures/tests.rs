@@ -11,6 +11,13 @@ use tamsin_tables::{MemoryDatabase, adopt};
 
 use super::*;
 
+fn accept(erasures: &mut Erasures, log_index: u64, site: SiteId, id: Pseudonym) {
+    let (request, count_before) = (ErasureRequest::new(id, 0), erasures.all().len());
+    let before = erasures.begin_accepting(&[request])[0];
+    erasures.accept(log_index, site, (request, before), false);
+    erasures.end_accepting(count_before);
+}
+
 const SITES: [SiteId; 3] = [SiteId(1), SiteId(2), SiteId(3)];
 const PATIENTS: u8 = 6;
 
@@ -131,13 +138,13 @@ proptest! {
                 Step::Unenrol => {}
                 Step::Confirm(key_byte) => {
                     let seal = Holding::default().seal(&[key_byte; 32]);
-                    erasures.confirm(site, id, seal);
+                    erasures.confirm(site, &[(id, seal)]);
                     if let Some(RosterStatus::Held(_)) = counted {
                         model.counted.insert(key, RosterStatus::Held(Some(seal)));
                     }
                 }
                 Step::Accept => {
-                    erasures.accept(log_index, site, ErasureRequest::new(id, 0), false);
+                    accept(&mut erasures, log_index, site, id);
                     model.accepted.insert(id);
                 }
                 Step::Assign => {
@@ -161,4 +168,31 @@ proptest! {
             check(&erasures, &model);
         }
     }
+}
+
+#[test]
+fn a_long_list_with_repeats_and_erased_patients_does_what_its_patients_do_one_by_one() {
+    let id = |number: u32| Pseudonym((u128::from(number % 700 + 1) * 0x1234_5677).to_le_bytes());
+    let seal = |number: u32| Holding::default().seal(&[number as u8; 32]);
+    let [at_once, singly] = [usize::MAX, 1].map(|length| {
+        let (mut erasures, mut database) = (Erasures::default(), MemoryDatabase::new(8));
+        for (round, site) in (0..).zip([SITES[1], SITES[0], SITES[1]]) {
+            let numbers = 200 * round..300 + 500 * round;
+            for list in numbers.clone().map(id).collect_vec().chunks(length) {
+                erasures.enrol(1, site, list);
+            }
+            for erased in (round..700).step_by(9).map(id) {
+                accept(&mut erasures, 1, site, erased);
+            }
+            erasures.assign(1);
+            let seals = (numbers.start..numbers.end + 50).map(|it| (id(it), seal(it)));
+            for list in seals.collect_vec().chunks(length) {
+                erasures.confirm(site, list);
+            }
+            erasures = database.save(&mut erasures, Erasures::clone);
+        }
+        let listings = |site| erasures.listings(site, &(0..700).map(id).collect_vec());
+        SITES.map(|site| (listings(site), erasures.roster_digests(site)))
+    });
+    assert!(at_once == singly);
 }

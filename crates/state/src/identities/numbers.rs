@@ -392,8 +392,9 @@ impl Identities<'_> {
             }
         };
         let is_stated = |other| !self.is_erased(other) && self.is_stated(&self.pair(number, other));
+        let enrolled = [Remark::enrolled(number, erased), Remark::Enrolled];
         self.holders(number).next().is_none()
-            && !pair.remarks().contains(&Remark::Enrolled)
+            && !pair.remarks().any(|remark| enrolled.contains(&remark))
             && pair.lists().all(is_mere_number)
             && self.graph.numbers_of(number).next().is_none()
             && !self.state.inferred.was_draft(ends(erased, number))

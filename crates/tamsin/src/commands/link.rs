@@ -40,7 +40,7 @@ pub struct Args {
     /// Make these links even if they were withdrawn, or their drafts cancelled
     // Off by default. It undoes a withdrawal that was a mistake; that gain was not measured. It is
     // off because a nightly feed would otherwise bring back every wrong link. Turn it on by hand,
-    // for a file of only the links to bring back. See journal/links-in-the-ledger.md.
+    // for a file of only the links to bring back. See journal/decisions/links-in-the-ledger.md.
     #[arg(long, conflicts_with = "withdraw")]
     restore: bool,
     #[command(flatten)]

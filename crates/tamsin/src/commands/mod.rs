@@ -18,6 +18,7 @@ mod invite;
 mod join;
 mod learner;
 mod lease;
+mod letter;
 mod link;
 mod load;
 mod missing;
@@ -35,6 +36,7 @@ mod run;
 mod score;
 mod standby;
 mod status;
+mod support;
 mod synth;
 mod systems;
 mod token;
@@ -42,6 +44,7 @@ mod trail;
 mod training_plan;
 mod up;
 mod verify;
+mod ward;
 
 macro_rules! commands {
     ($($name:ident => $module:ident,)*) => {
@@ -73,16 +76,19 @@ commands! {
     Link => link,
     Missing => missing,
     Predict => predict,
+    Ward => ward,
     Erase => erase,
     Retention => retention,
     Drafts => drafts,
     Registry => registry,
     Status => status,
+    Support => support,
     Verify => verify,
     Audit => audit,
     Evaluate => evaluate,
     Model => model,
     Standby => standby,
+    Letter => letter,
     Export => export,
     Trail => trail,
     Learner => learner,

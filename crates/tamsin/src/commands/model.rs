@@ -79,7 +79,7 @@ enum Action {
         // Off by default. With it, one hospital that cannot train the candidate does not hold up
         // the rest; that gain was not measured. It is off because the new model then lacks part or
         // all of that hospital's records. Turn it on if the hospital will not be ready in time. See
-        // journal/changing-the-model.md.
+        // journal/decisions/changing-the-model.md.
         #[arg(long, conflicts_with = "wait")]
         force: bool,
         /// Do not ask, even if the candidate scored worse

@@ -2,17 +2,21 @@
 
 use std::path::PathBuf;
 use std::pin::pin;
-use std::thread::available_parallelism;
+use std::thread::{self, available_parallelism};
+use std::time::Duration;
 
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use tamsin_hub::Hub;
 use tamsin_node::Node;
 use tamsin_site::Site;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::oneshot;
 
 /// Network threads beyond this many only add wake-ups; slow work has threads of its own.
 const SITE_THREADS_MAX: usize = 4;
 const HUB_THREADS_MAX: usize = 16;
+/// A little longer than a site or a hub gives itself to hand over.
+const STOP_LIMIT: Duration = Duration::from_millis(2_800);
 
 /// Run one node in the foreground
 ///
@@ -36,6 +40,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             "the process that started this node has ended"
         );
     }
+    let stop = watch_for_stop()?;
     let node = Node::open(&args.node)?;
     let threads_max = if matches!(node, Node::Hub(_)) {
         HUB_THREADS_MAX
@@ -51,22 +56,38 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         )
         .enable_all()
         .build()?;
-    let outcome = runtime.block_on(async {
-        let (mut terminate, mut interrupt) = (
-            signal(SignalKind::terminate())?,
-            signal(SignalKind::interrupt())?,
-        );
-        let stop = async {
+    let outcome = runtime.block_on(serve(node, stop));
+    // The node's own threads still use the runtime, and end with the process.
+    std::mem::forget(runtime);
+    outcome
+}
+
+/// Returns a future that ends when the node is told to stop. The process ends soon after that in any
+/// case, since a node that is starting on a slow disk cannot look at the future.
+fn watch_for_stop() -> std::io::Result<impl Future<Output = ()>> {
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_io()
+        .build()?;
+    let context = runtime.enter();
+    let (mut terminate, mut interrupt) = (
+        signal(SignalKind::terminate())?,
+        signal(SignalKind::interrupt())?,
+    );
+    drop(context);
+    let (tell, told) = oneshot::channel();
+    thread::Builder::new().name("stop".into()).spawn(move || {
+        runtime.block_on(async {
             tokio::select! {
                 _ = terminate.recv() => {}
                 _ = interrupt.recv() => {}
             }
-        };
-        serve(node, stop).await
-    });
-    // The node's own threads still use the runtime, and end with the process.
-    std::mem::forget(runtime);
-    outcome
+        });
+        _ = tell.send(());
+        thread::sleep(STOP_LIMIT);
+        // Nothing is logged, since the log may be on that disk too.
+        std::process::exit(0)
+    })?;
+    Ok(async { _ = told.await })
 }
 
 async fn serve(node: Node, stop: impl Future<Output = ()>) -> anyhow::Result<()> {

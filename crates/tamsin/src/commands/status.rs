@@ -1,5 +1,6 @@
 //! `tamsin status`.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -7,7 +8,7 @@ use futures_util::future::join_all;
 use serde_json::json;
 use tamsin_client::shapes::{
     DEADLINE_MS, ErasurePage, Network, Outcome, Presence, RosterState, SiteOverview, Status,
-    hospital_label,
+    Timestamp, hospital_label,
 };
 use tamsin_client::{Client, Error};
 
@@ -15,6 +16,8 @@ use crate::exit::Exit;
 use crate::target::Target;
 
 const TIMEOUT: Duration = Duration::from_secs(5);
+/// Longer than a site waits for the hubs, so that its own reason gets through.
+const HUBS_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// An erasure that has been open this long needs a person, whatever the reason.
 const AT_RISK_MS: u64 = DEADLINE_MS * 2 / 3;
@@ -58,13 +61,16 @@ pub async fn run(args: Args) -> Result<()> {
     let Some(informant) = informant else {
         return Err(failures.swap_remove(0).into());
     };
-    let network = informant.get::<Network>("/v1/network").await;
+    let patient = informant.with_timeout(HUBS_TIMEOUT);
+    let network = patient.get::<Network>("/v1/network").await;
 
     let blind = |error| vec![format!("Cannot tell whether any erasure is late: {error}")];
     let mut concerns = network.as_ref().map_or_else(blind, network_concerns);
     concerns.extend(statuses.iter().flat_map(site_concerns));
     concerns.extend(failures.iter().map(Error::to_string));
     let network = network.ok();
+    let mut warnings = unreachable_hubs(&statuses);
+    warnings.extend(network.as_ref().and_then(clock_warning));
     let not_found = match network {
         Some(_) => not_found(informant).await,
         None => None,
@@ -72,10 +78,13 @@ pub async fn run(args: Args) -> Result<()> {
     if args.json {
         println!(
             "{}",
-            json!({ "concerns": concerns, "network": network, "recently_not_found": not_found, "sites": statuses })
+            json!({ "concerns": concerns, "warnings": warnings, "network": network, "recently_not_found": not_found, "sites": statuses })
         );
     } else {
         print(&concerns, network.as_ref(), &statuses);
+        for warning in &warnings {
+            println!("\nWARNING: {warning}");
+        }
         if let Some(count @ 1..) = not_found {
             println!(
                 "\nNOT FOUND: {count} of the latest erasures removed nothing, because nobody held \
@@ -95,6 +104,35 @@ async fn not_found(site: &Client) -> Option<usize> {
     let page: ErasurePage = site.get("/v1/erasures?limit=1000").await.ok()?;
     let outcomes = page.erasures.iter().filter_map(|erasure| erasure.outcome);
     Some(outcomes.filter(|&one| one == Outcome::NotFound).count())
+}
+
+/// One line for each hub and cause, however many sites share it.
+fn unreachable_hubs(statuses: &[Status]) -> Vec<String> {
+    let mut sites = BTreeMap::<_, Vec<_>>::new();
+    for status in statuses {
+        for outage in &status.hubs_unreachable {
+            sites.entry(outage).or_default().push(status.site.as_str());
+        }
+    }
+    let line = |((hub, cause), sites): (_, Vec<_>)| {
+        format!("{} cannot reach {hub} at {cause}.", sites.join(", "))
+    };
+    sites.into_iter().map(line).collect()
+}
+
+fn clock_warning(network: &Network) -> Option<String> {
+    let (theirs, ours) = (network.as_of.0, Timestamp::now().0);
+    let (gap_ms, way) = (
+        theirs.abs_diff(ours),
+        if theirs > ours { "ahead of" } else { "behind" },
+    );
+    (Duration::from_millis(gap_ms) > tamsin_site::CLOCK_GAP_MAX).then(|| {
+        format!(
+            "The leading hub's clock is {} {way} this machine's. Set whichever is wrong, since \
+             deadlines and certificates go by the hub's.",
+            span(gap_ms)
+        )
+    })
 }
 
 fn network_concerns(network: &Network) -> Vec<String> {
@@ -134,10 +172,17 @@ fn network_concerns(network: &Network) -> Vec<String> {
         erasures_owed,
         roster,
         over_quota,
+        lagging,
         ..
     } in &network.sites
     {
         let label = hospital_label(site, name.as_ref());
+        if *lagging {
+            concerns.push(format!(
+                "{label} is not keeping up, and may refuse predictions. Check its machine and its \
+                 line to the hubs, including whether large packets get through."
+            ));
+        }
         if *over_quota {
             concerns.push(format!(
                 "{label} has used up a quota of the ledger. Its own status says what that holds up."
@@ -228,6 +273,7 @@ fn site_concerns(status: &Status) -> Vec<String> {
                 status.registry_departures
             )
         }),
+        (status.webhook_trouble.as_ref()).map(|why| format!("{site} cannot deliver its webhook: {why}.")),
         status.records_missing.then(|| {
             format!(
                 "{site} lacks records that it once confirmed. Load them again; `tamsin missing` says whose."
@@ -288,6 +334,9 @@ fn print(concerns: &[String], network: Option<&Network>, statuses: &[Status]) {
     if let Some(version) = statuses.iter().find_map(|status| status.model_version) {
         println!("version   {version}");
     }
+    if let Some(status) = statuses.iter().find(|status| !status.release.is_empty()) {
+        println!("release   {}", status.release);
+    }
     let worth = statuses.iter().find_map(|status| status.members_worth);
     match worth.map(|worth| (worth.measured, worth.at_most)) {
         Some((Some(points), at_most)) => println!(
@@ -317,12 +366,14 @@ fn print(concerns: &[String], network: Option<&Network>, statuses: &[Status]) {
             patients,
             share_serving,
             erasures_owed,
+            lagging,
             ..
         },
     ) in labels.iter().zip(sites)
     {
         let own = statuses.iter().find(|status| status.site == *site);
         let state = match state {
+            Presence::Online if *lagging => "lagging",
             Presence::Online if own.is_some_and(|status| !status.settled) => "busy",
             Presence::Online => "online",
             Presence::Away => "away",
@@ -369,7 +420,7 @@ fn span(ms: u64) -> String {
 
 #[cfg(test)]
 mod tests {
-    use tamsin_client::shapes::{Backlog, ShardCounts, Timestamp};
+    use tamsin_client::shapes::{Backlog, ShardCounts};
 
     use super::*;
 
@@ -407,6 +458,7 @@ mod tests {
                 erasures_owed: 2,
                 roster: RosterState::Known,
                 over_quota: false,
+                lagging: false,
             }];
             let as_of = Timestamp(hours * HOUR_MS);
             network_concerns(&Network {

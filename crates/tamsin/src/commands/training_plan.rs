@@ -15,7 +15,7 @@ use super::learner;
 const DEFAULT_SEED: u64 = 1;
 
 /// The weight of a new Python learner until the hospitals have scored it. Under `auto`, an ordinary
-/// network cost five points of AUROC; see journal/default_weight_is_worse_than_the_base.md.
+/// network cost five points of AUROC; see journal/bugs/default_weight_is_worse_than_the_base.md.
 const UNSCORED_WEIGHT: &str = "0.05";
 
 #[derive(clap::Args)]
@@ -32,7 +32,7 @@ pub struct PlanArgs {
     // cannot fit, `mlp` gained 6.3 points of AUROC at a share of a half, but on real ones it lost
     // 1.3. It is off because without a base a storm took AUROC from 80 to 71, and can leave nothing
     // to serve. Turn it on only to study a learner by itself. See
-    // journal/a-base-that-always-serves.md.
+    // journal/decisions/a-base-that-always-serves.md.
     #[arg(long)]
     no_base: bool,
     /// The members' share of the model, from 0 for the base alone to 1 for the members alone.
@@ -48,7 +48,7 @@ pub struct PlanArgs {
     // Off by default. With it, a model of three core-days a hospital keeps all its members through a
     // storm, which otherwise takes every one. It is off because an erased patient then goes on
     // influencing predictions for hours, which the hospitals must choose to allow. Turn it on if the
-    // members add more than about a point to the base. See journal/serving-while-retraining.md.
+    // members add more than about a point to the base. See journal/decisions/serving-while-retraining.md.
     #[arg(long, value_name = "DURATION", value_parser = whole_milliseconds)]
     serve_while_retraining: Option<u64>,
     /// The root of all randomness in training [default: 1]

@@ -36,7 +36,7 @@ pub struct Args {
     // Off by default. It catches a hub that calls a holder unreachable, which looks the same as a
     // hospital that is down; how often that matters was not measured. It is off because a true
     // certificate must verify while a bystander is down. Turn it on for an audit or a dispute, with
-    // a certificate fetched while all hospitals run. See journal/certificates-and-the-roll-call.md.
+    // a certificate fetched while all hospitals run. See journal/decisions/certificates-and-the-roll-call.md.
     #[arg(long)]
     strict: bool,
     /// Print the result as JSON, a line for each file

@@ -13,11 +13,12 @@ use tamsin_testbed::{Cluster, PATIENCE, Spec, complete, erase, eventually, load,
 
 use crate::TAMSIN;
 use crate::changeover::model;
+use crate::handover::outlast_a_handover;
 use crate::support::{MLP, Region, SMALL_LAYOUT, fenced, stays};
 use crate::workers::Flaky;
 
 /// A fiftieth of the patients.
-const STORM_PATIENTS: u32 = 50;
+const STORM_PATIENTS: usize = 50;
 
 /// How many points of AUROC a batch loses while a storm has the members out of service. Nothing if
 /// it is refused. `settings` go at the top of `site.toml`.
@@ -36,12 +37,11 @@ async fn points_lost_in_a_storm(settings: &str) -> Result<Option<f64>> {
     let site = cluster.site(1);
 
     // On a busy machine, the member can be back before the batch is asked for.
-    for first in (0..10).map(|storm| storm * STORM_PATIENTS) {
+    let mut patients = (0..).map(|patient| population.id(patient));
+    for _ in 0..10 {
         cluster.settle().await?;
         let whole = retry(PATIENCE, || site.predict_stays(&held_out)).await?;
-        let storm = (first..first + STORM_PATIENTS).map(|patient| population.id(patient));
-        let ids = erase(site, &Vec::from_iter(storm)).await?;
-        fenced(site, ids[0]).await?;
+        outlast_a_handover(site, &mut patients, [STORM_PATIENTS, 1]).await?;
         match site.predict_stays(&held_out).await {
             Err(refusal) if refusal.to_string().contains("too little of the model") => {
                 return Ok(None);

@@ -25,6 +25,17 @@ pub async fn intercept(
     to_hub: impl Fn(&mut ToHub) + Send + Sync + 'static,
     to_site: impl Fn(&mut ToSite) + Send + Sync + 'static,
 ) -> Result<()> {
+    intercept_at(cluster, name, 1, to_hub, to_site).await
+}
+
+/// The same for the hub of this number.
+pub async fn intercept_at(
+    cluster: &Cluster,
+    name: &str,
+    number: u8,
+    to_hub: impl Fn(&mut ToHub) + Send + Sync + 'static,
+    to_site: impl Fn(&mut ToSite) + Send + Sync + 'static,
+) -> Result<()> {
     async fn relay<M: Message>(from: FrameReader, to: FrameWriter, edit: impl Fn(&mut M)) {
         let (mut inbox, (outbox, queue)) = (Inbox::new(from), mpsc::channel(64));
         let reading = async {
@@ -35,17 +46,18 @@ pub async fn intercept(
         };
         tokio::select! { () = reading => {}, _ = wire::send_all(to, queue) => {} }
     }
-    let Node::Hub(hub) = Node::open(&cluster.dir().join("hub-1"))? else {
+    let Node::Hub(hub) = Node::open(&cluster.dir().join(format!("hub-{number}")))? else {
         bail!("not a hub")
     };
     let site = SiteConfig::open(&cluster.dir().join(name))?;
     let mut listener = Listener::bind(([127, 0, 0, 1], 0).into(), &hub.signing_key).await?;
     let address = listener.local_addr()?.to_string();
-    cluster.edit(name, "site.toml", |it| it.replace(&site.hubs[0], &address))?;
+    let replaced = &site.hubs[usize::from(number) - 1];
+    cluster.edit(name, "site.toml", |it| it.replace(replaced, &address))?;
     tokio::spawn(async move {
         loop {
             let (_, site_reader, site_writer) = listener.accept().await;
-            if let Ok((hub_reader, hub_writer)) = link::dial(&site, 1).await {
+            if let Ok((hub_reader, hub_writer)) = link::dial(&site, number).await {
                 tokio::select! {
                     () = relay(site_reader, hub_writer, &to_hub) => {}
                     () = relay(hub_reader, site_writer, &to_site) => {}

@@ -5,9 +5,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use tamsin_client::shapes::State;
+use tamsin_learn::worth::is_held_out;
 use tamsin_testbed::{Cluster, PATIENCE, Spec, complete, erase, eventually, load};
 use tempfile::TempDir;
 
+use crate::TAMSIN;
 use crate::changeover::model;
 use crate::support::{LARGER_LAYOUT, Region, SMALL_LAYOUT, fenced, stays};
 
@@ -414,4 +416,30 @@ async fn a_site_that_was_away_does_not_take_a_trimmed_member_for_a_tainted_one()
         Ok(())
     })
     .await
+}
+
+#[tokio::test]
+#[ignore = "needs the Python environment that scripts/test makes"]
+async fn no_checkpoint_comes_again_after_the_erasure_of_a_held_out_patient() -> Result<()> {
+    let flaky = Flaky::new()?;
+    let cluster = Cluster::launch(TAMSIN, flaky.spec(1).with(["--shards=1", "--slices=1"])).await?;
+    let (site, stays) = (cluster.site(1), stays(500));
+    load(site, &stays).await?;
+    let patients = Vec::from_iter(stays.into_iter().map(|stay| stay.patient));
+    let previews = site.preview(&patients).await?.patients;
+    let mut in_order = Vec::from_iter(previews.iter().map(|it| it.id).zip(patients));
+    in_order.sort_by_key(|(id, _)| *id);
+    let mut ranked = in_order.into_iter().enumerate();
+    let (_, (_, held_out)) = ranked
+        .find(|(rank, (id, _))| is_held_out(*rank, u128::from_be_bytes(id.0) as u64))
+        .unwrap();
+    let checkpoint = async || -> Result<_> {
+        let version = site.version(cluster.settle().await?).await?;
+        let contribution = site.contribution(version.sites[0].contribution).await?;
+        Ok(contribution.shards[0].checkpoint)
+    };
+    let before = checkpoint().await?;
+    complete(site, &erase(site, &[held_out]).await?).await?;
+    assert_ne!(checkpoint().await?, before);
+    Ok(())
 }

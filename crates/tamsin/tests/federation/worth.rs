@@ -1,14 +1,15 @@
 //! A site refuses predictions exactly while the members that it lacks are worth over a point.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use tamsin_client::{Client, retry};
 use tamsin_testbed::synth::{Population, Settings};
-use tamsin_testbed::{Cluster, PATIENCE, Spec, erase, eventually, load_population};
+use tamsin_testbed::{Cluster, PATIENCE, Spec, eventually, load_population};
 
 use crate::TAMSIN;
-use crate::support::fenced;
+use crate::handover::outlast_a_handover;
 use crate::workers::Flaky;
 
 /// Two hospitals, and enough records for a measurement. `interaction` is the share of the septic patients
@@ -26,13 +27,31 @@ async fn launch(spec: Spec, interaction: f32) -> Result<(Cluster, Arc<Population
 
 /// Has storms take every member out, until the site is seen without them. Returns its refusal then, if any.
 async fn refusal_without_members(site: &Client, population: &Population) -> Result<Option<String>> {
+    // A small shard can be back before its storm is seen to be fenced, so the site is asked meanwhile too.
+    let meanwhile = async {
+        let hours = population.held_out(0).rows;
+        loop {
+            match site.predict(&hours).await.map_err(|it| it.to_string()) {
+                Ok(prediction) if prediction.shards_serving == 0 => return None,
+                Err(refusal) if refusal.contains("too little of the model") => {
+                    return Some(refusal);
+                }
+                _ => tokio::time::sleep(Duration::from_millis(5)).await,
+            }
+        }
+    };
+    tokio::select! {
+        refusal = meanwhile => Ok(refusal),
+        refusal = refusal_after_storms(site, population) => refusal,
+    }
+}
+
+async fn refusal_after_storms(site: &Client, population: &Population) -> Result<Option<String>> {
     let hours = population.held_out(0).rows;
     // On a busy machine, a member can be back before the risk is asked for.
-    for first in (0..10).map(|storm| storm * 200) {
-        let storm = Vec::from_iter((first..first + 200).map(|patient| population.id(patient)));
-        for id in erase(site, &storm).await? {
-            fenced(site, id).await?;
-        }
+    let mut patients = (0..).map(|patient| population.id(patient));
+    for _ in 0..10 {
+        outlast_a_handover(site, &mut patients, [200, 20]).await?;
         match site.predict(&hours).await {
             Ok(prediction) if prediction.shards_serving > 0 => {}
             Ok(_) => return Ok(None),

@@ -56,6 +56,31 @@ fn any_flipped_bit_costs_one_patient_at_most_and_is_never_trained_on() {
 }
 
 #[test]
+fn segments_that_are_checked_side_by_side_give_every_patient_who_has_a_sound_copy() {
+    const LOAD: Person = 6_000;
+    let setup = Setup::subtracted(1, 1).mirrored();
+    let mut rig = Rig::open(&setup, Default::default()).unwrap();
+    // Each process begins a segment, and corrects a few patients of the last one.
+    for process in 0..3 {
+        let people = (process * LOAD).saturating_sub(10)..(process + 1) * LOAD;
+        rig.load(people, process).unwrap();
+        let held = rig.engine.holdings();
+        rig = Rig::open(&setup, rig.disk.after_kill()).unwrap();
+        assert!(rig.engine.holdings() == held);
+    }
+    let (mut held, disk) = (rig.engine.holdings(), rig.disk.after_kill());
+    let segments = disk.paths("/data/records").into_iter();
+    let large = segments.filter(|path| disk.length(path).unwrap() > 1 << 20);
+    assert_eq!(large.count(), 3);
+    damage(&disk, "/data/records", LOAD + 100);
+    for folder in ["/data/records", "/mirror"] {
+        damage(&disk, folder, 2 * LOAD + 100);
+    }
+    held.retain(|&(patient, _)| patient != pseudonym(2 * LOAD + 100));
+    assert!(Rig::open(&setup, disk).unwrap().engine.holdings() == held);
+}
+
+#[test]
 fn damaged_records_are_dropped_purged_and_taken_again() {
     for restart in [false, true] {
         both_ways(1, 1, |setup| {

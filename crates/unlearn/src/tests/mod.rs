@@ -13,6 +13,7 @@ mod disk_work;
 mod exactness;
 mod faults;
 mod forecast;
+mod handover;
 mod member_reports;
 mod mirror;
 mod purge;

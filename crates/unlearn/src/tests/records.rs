@@ -157,3 +157,16 @@ fn real_files_hold_no_id_and_admit_only_their_own_site() {
     ));
     assert_eq!(Engine::open(settings, |_| ()).unwrap().holdings(), holdings);
 }
+
+#[test]
+fn a_load_that_threads_share_stores_and_trains_what_one_thread_does() {
+    let [alone, shared] = [1, 3].map(|threads| {
+        let setup = Setup::subtracted(2, 1).with(|settings| settings.threads = threads);
+        let rig = Rig::holding(&setup, 0..2_500);
+        let corrected = rig.load(1_000..4_000, 1).unwrap();
+        let patients = Vec::from_iter(corrected.holdings.iter().map(|&(patient, _)| patient));
+        assert!(patients.len() == 3_000 && patients.is_sorted());
+        (corrected.stored, corrected.unchanged, rig.settle())
+    });
+    assert_eq!(alone, shared);
+}

@@ -68,7 +68,7 @@ fn an_erased_stay_leaves_the_model_of_a_twin_and_is_never_stored_again() {
     });
 }
 
-/// A known issue: see `journal/open-faults-of-stored-records.md`.
+/// A known issue: see `journal/bugs/open-faults-of-stored-records.md`.
 #[test]
 #[should_panic(expected = "the stay is purged with Some(0) bytes free")]
 fn a_full_disk_holds_up_no_purge_of_a_stay() {

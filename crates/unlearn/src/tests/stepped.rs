@@ -36,6 +36,8 @@ pub struct Stepped {
     pub purges: BTreeMap<Person, Purge>,
     pub erased: BTreeSet<Person>,
     pub reprieved: BTreeSet<Person>,
+    /// What each batch of erasures allows.
+    pub handover: std::time::Duration,
     /// The first batch of this process that had each of them.
     batches: BTreeMap<Person, u64>,
     /// Those who are set aside, each with the first batch that must be without them.
@@ -49,7 +51,7 @@ pub struct Stepped {
     due_after_kill: BTreeMap<Person, BTreeSet<Digest>>,
     plans: (TrainingPlan, Option<TrainingPlan>),
     batch: u64,
-    now: Timestamp,
+    pub now: Timestamp,
     alarm: Option<Timestamp>,
 }
 
@@ -73,6 +75,7 @@ impl Stepped {
             purges: BTreeMap::new(),
             erased: BTreeSet::new(),
             reprieved: BTreeSet::new(),
+            handover: Default::default(),
             batches: BTreeMap::new(),
             set_aside: BTreeMap::new(),
             saw: BTreeMap::new(),
@@ -197,8 +200,8 @@ impl Stepped {
                 .extend(kept.iter().filter(saw_them));
         }
         self.batch += 1;
-        self.scheduler
-            .erase(self.batch, people.into_iter().map(pseudonym).collect());
+        let pseudonyms = people.into_iter().map(pseudonym).collect();
+        (self.scheduler).erase_with_handover(self.batch, pseudonyms, self.handover);
         self.step();
     }
 

@@ -1,4 +1,4 @@
-//! What must not hold an erasure up: a model that serves nobody, and a full disk.
+//! What must not hold an erasure up: a model that serves nobody, a load's training, and a full disk.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -52,6 +52,21 @@ fn a_slice_that_never_ends_holds_up_no_erasure_unless_its_model_serves() {
             }
         }
     });
+}
+
+#[test]
+fn a_replay_does_not_wait_for_a_loads_slice_that_has_read_the_patient() {
+    let setup = Setup::replayed(1, 1);
+    let (rig, toy) = (Rig::holding(&setup, 0..40), &setup.toy);
+    toy.endless.store(true, Ordering::SeqCst);
+    rig.load(40..41, 0).unwrap();
+    rig.until("it trains", || {
+        toy.endless_slices.load(Ordering::SeqCst) > 0
+    });
+    toy.endless.store(false, Ordering::SeqCst);
+    rig.erase(&[0]);
+    rig.purge_of(0);
+    assert_eq!(toy.endless_slices.load(Ordering::SeqCst), 0);
 }
 
 #[test]

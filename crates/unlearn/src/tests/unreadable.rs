@@ -115,7 +115,7 @@ fn a_start_wipes_nothing_that_it_cannot_read() {
     }
 }
 
-/// A known issue: see `journal/open-faults-of-stored-records.md`.
+/// A known issue: see `journal/bugs/open-faults-of-stored-records.md`.
 #[test]
 #[should_panic(expected = "the site starts")]
 fn an_unreadable_block_keeps_no_site_from_starting() {

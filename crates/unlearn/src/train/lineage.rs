@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use tamsin_learn::{Stop, Tally};
 use tamsin_protocol::{
@@ -29,6 +30,10 @@ use crate::training_plan::{Portion, TrainingPlan};
 
 /// Tells lineages apart for as long as the engine is open.
 pub(crate) type LineageId = u64;
+
+/// No handover waits for a replay that is expected to take longer. That is five times a handover, since
+/// the estimate may date from a busy moment, and waiting in vain costs less than a refusal.
+const QUICK_REPLAY: Duration = Duration::from_millis(5 * tamsin_protocol::handover::HANDOVER_MS);
 
 const OUT_OF_SERVICE: ShardHead = ShardHead {
     slices: 0,
@@ -439,6 +444,36 @@ impl Lineage {
     /// Whether it has contributed, and has members now that it did not have then.
     pub fn has_newcomers(&self) -> bool {
         !self.contributed.is_empty() && !self.heads(Admit::All).eq(self.heads(Admit::Known))
+    }
+
+    /// Whether a shard would contribute less than it last did.
+    pub fn has_lost_members(&self) -> bool {
+        self.shards().any(|shard| self.has_lost_member(shard))
+    }
+
+    fn has_lost_member(&self, shard: u32) -> bool {
+        let slices = (self.in_service(shard, Admit::All)).map_or(0, |it| it.ancestry.slices);
+        (self.contributed.get(shard as usize)).is_some_and(|last| last.slices > slices)
+    }
+
+    /// Whether no shard is failing, and the replay is expected to be quick or has never been timed.
+    pub fn replays_quickly(&self) -> bool {
+        let is_slow = |left| (QUICK_REPLAY..Duration::MAX).contains(&left);
+        self.backoffs.is_empty()
+            && !matches!(self.outlook(), Outlook::Replaying(left) if is_slow(left))
+    }
+
+    /// Stops each tainted run that no erasure waits for, since its shard's replay would wait for it.
+    /// In a handover it also stops the tainted successors, which could never serve and have only just begun.
+    pub fn stop_futile_runs(&self, is_handing_over: bool) {
+        for (&shard, stop) in &self.running {
+            let is_successor = is_handing_over && self.has_lost_member(shard);
+            if self.trainer.is_task_futile(shard)
+                || (is_successor && self.trainer.is_task_tainted(shard))
+            {
+                stop.request();
+            }
+        }
     }
 
     /// Whether each shard has been trained to the end, if only once. One that was empty then must

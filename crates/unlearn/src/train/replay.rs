@@ -262,6 +262,10 @@ impl Trainer for Replay {
         self.replay_queue.is_tainted(shard)
     }
 
+    fn is_task_futile(&self, shard: u32) -> bool {
+        self.replay_queue.is_futile(shard)
+    }
+
     fn lose(&mut self, shard: u32) {
         if self.shards[shard as usize].incumbent.retire() {
             return;

@@ -348,6 +348,12 @@ impl ReplayQueue {
         run.is_some_and(|run| run.taint == Taint::Reprieved)
     }
 
+    /// Whether a run that was only for loads has read a patient who is now erased.
+    pub fn is_futile(&self, shard: u32) -> bool {
+        let run = self.shards[shard as usize].run.as_ref();
+        run.is_some_and(|run| run.taint == Taint::Barred && !run.is_awaited())
+    }
+
     /// Whether the run under way has read this slice.
     pub fn has_read(&self, at: Placement) -> bool {
         let run = self.shards[at.shard as usize].run.as_ref();

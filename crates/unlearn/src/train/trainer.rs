@@ -118,6 +118,11 @@ pub(crate) trait Trainer: Send {
     /// Whether the task under way has read someone who is now erased.
     fn is_task_tainted(&self, shard: u32) -> bool;
 
+    /// Whether nothing that the task under way makes can be kept, and no erasure waits for it.
+    fn is_task_futile(&self, _shard: u32) -> bool {
+        false
+    }
+
     /// Whether an erased patient has yet to be subtracted from a checkpoint that is being kept.
     fn must_subtract(&self, _shard: u32, _pseudonym: Pseudonym) -> bool {
         false

@@ -301,7 +301,9 @@ impl Hospital {
                     .recalled(site::Recalled::Copies(Vec::new(), None)),
                 site::Output::Keep { page, .. } => self.rules.kept(self.now, Some(page.next)),
                 site::Output::Install { version, .. } => self.rules.released(version.log_index),
-                site::Output::Erase { batch, pseudonyms } => {
+                site::Output::Erase {
+                    batch, pseudonyms, ..
+                } => {
                     let shards = vec![ShardHead {
                         slices: 1,
                         checkpoint: Digest([batch as u8; 32]),

@@ -14,6 +14,8 @@ use crate::locked;
 const CLAIM_EVERY: Duration = Duration::from_secs(3);
 /// A write that began longer ago than this may be from before the hub was deposed.
 const WRITE_AGE_MAX: Duration = Duration::from_millis(900);
+/// A hub that still writes this long after it has handed over has taken the lead again.
+const HANDOVER_MAX: Duration = Duration::from_secs(8);
 
 impl Signals {
     /// Whether this hub's member is etcd's leader.
@@ -29,7 +31,7 @@ impl Signals {
     /// If this hub's member leads etcd, passes the lead to the member of hub number `successor`.
     /// Returns the number of the hub whose member leads afterwards.
     pub async fn hand_over(&self, successor: Option<u8>) -> Option<u8> {
-        self.is_retiring.store(true, Ordering::Relaxed);
+        *locked(&self.handed_over_at) = Some(Instant::now());
         let (client, successor) = (&self.client, successor?);
         let status = client.ask(self.own, Status {}, ASK_LIMIT).await.ok()?;
         let list = client.ask(self.own, MemberList {}, ASK_LIMIT).await.ok()?;
@@ -69,7 +71,7 @@ impl Supervisor {
                 && !status.is_learner
                 && status.header.revision >= revision
                 && began_at.elapsed() < WRITE_AGE_MAX
-                && !signals.is_retiring.load(Ordering::Relaxed)
+                && locked(&signals.handed_over_at).is_none_or(|at| at.elapsed() > HANDOVER_MAX)
             {
                 let target_id = status.header.member_id;
                 self.ask_any_peer(MoveLeader { target_id }).await;

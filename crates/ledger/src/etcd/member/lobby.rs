@@ -5,10 +5,11 @@
 //! etcd never offers. From a hub that has no member, the handshake is the whole message. One that
 //! is about to resume its member goes on to exchange [`Gossip`] with the caller.
 
+use std::collections::HashMap;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 use rustls::ServerConfig;
 use rustls::pki_types::ServerName;
@@ -21,12 +22,13 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::generations::{Generations, Gossip};
 use super::tls::MutualTls;
-use crate::Address;
+use crate::{Address, locked};
 
 const WAITING: &[u8] = b"tamsin-waiting/1";
 const RESUMING: &[u8] = b"tamsin-resuming/1";
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(1);
 const HANDSHAKES_MAX: usize = 64;
+const COMPLAIN_EVERY: Duration = Duration::from_secs(60);
 
 /// What answers at a hub's client port.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -47,6 +49,8 @@ pub(super) struct Lobby {
     generations: watch::Sender<Generations>,
     /// Set when another hub warns that its member will start unchecked.
     pub is_warned: Arc<AtomicBool>,
+    /// When each host was last complained of.
+    complaints: Arc<Mutex<HashMap<String, Instant>>>,
 }
 
 impl Lobby {
@@ -60,6 +64,7 @@ impl Lobby {
             connector: Arc::new(client).into(),
             generations,
             is_warned: Arc::default(),
+            complaints: Arc::default(),
         }
     }
 
@@ -113,11 +118,15 @@ impl Lobby {
     /// Looks at one hub, and exchanges gossip with it if it is resuming.
     pub async fn knock(&self, address: &Address) -> Presence {
         let knock = async {
-            let stream = TcpStream::connect((address.host.as_str(), address.client_port))
-                .await
+            let stream = TcpStream::connect((address.host.as_str(), address.client_port)).await;
+            let stream = stream
+                .inspect_err(|error| self.complain(address, error))
                 .ok()?;
             let name = ServerName::try_from(address.host.clone()).ok()?;
-            let stream = self.connector.connect(name, stream).await.ok()?;
+            let stream = self.connector.connect(name, stream).await;
+            let stream = stream
+                .inspect_err(|error| self.complain(address, error))
+                .ok()?;
             match stream.get_ref().1.alpn_protocol() {
                 Some(WAITING) => Some(Presence::Waiting),
                 Some(RESUMING) => self
@@ -133,6 +142,27 @@ impl Lobby {
             .ok()
             .flatten()
             .unwrap_or(Presence::Silent)
+    }
+
+    /// Logs a name that does not resolve, or a certificate that does not fit. The errors of sockets
+    /// only show that a hub is down, which is ordinary.
+    fn complain(&self, address: &Address, error: &io::Error) {
+        if error.raw_os_error().is_some() || error.kind() == io::ErrorKind::UnexpectedEof {
+            return;
+        }
+        let (host, mut complaints) = (&address.host, locked(&self.complaints));
+        if complaints
+            .get(host)
+            .is_none_or(|at| at.elapsed() > COMPLAIN_EVERY)
+        {
+            complaints.insert(host.clone(), Instant::now());
+            tracing::warn!(
+                host,
+                %error,
+                "cannot reach a hub by its name; it must be the name that the hub was founded with, \
+                 and must point to its machine"
+            );
+        }
     }
 
     /// Each side speaks before it listens, so a hub that has heard another has also told it.

@@ -33,6 +33,7 @@ mod repeats;
 mod rollback;
 mod signals;
 mod tls;
+mod upgrade;
 mod wal;
 
 use std::path::{Path, PathBuf};
@@ -116,6 +117,7 @@ impl Supervisor {
         let generations =
             watch::Sender::new(Generations::new(own, vec![0; settings.members.len()]));
         let tls = MutualTls::new(pem)?;
+        tls::require_name(pem, &settings.members[own].host)?;
         let lobby = Lobby::new(&tls, generations.clone());
         let (addresses, is_warned) = (settings.members.clone(), lobby.is_warned.clone());
         let signals = Signals::new(client.clone(), own, addresses, is_warned);
@@ -130,6 +132,7 @@ impl Supervisor {
             settings,
             client,
         };
+        supervisor.check_upgrade().await?;
         // After a kill -9 of the hub, its last member may take a moment to die.
         let deadline = Instant::now() + ASK_LIMIT;
         while let Err(taken) = supervisor.check_ports().await {
@@ -183,6 +186,7 @@ impl Supervisor {
         };
         self.generations.send_modify(|it| it.is_warm = true);
         self.signals.was_cut.store(false, Ordering::SeqCst);
+        self.check_upgrade().await?;
         self.check_ports().await?;
         let listener = self.bind(self.address().peer_port).await?;
         let gate = Gate::open(listener, &self.address().host, &self.tls).map_err(|error| {
@@ -196,6 +200,7 @@ impl Supervisor {
             exit = process.exited() => Ending::Exited(exit),
             ending = self.watch(is_new, join_patience) => ending,
             never = self.keep_observing() => match never {},
+            never = self.note_version() => match never {},
             never = self.keep_claiming() => match never {},
             never = self.promote(bootstrap.learner) => match never {},
             reason = self.keep_advancing() => Ending::GivenUp(reason),

@@ -39,10 +39,13 @@ pub(super) struct Exit {
     pub log_tail: String,
 }
 
+/// The name of this flag changed in etcd 3.6.
+const SKIP_SAN_FLAG: &str = "--peer-skip-client-san-verification";
+const SKIP_SAN_FLAG_BEFORE_3_6: &str = "--experimental-peer-skip-client-san-verification";
+
 /// The installed etcd.
 pub(super) struct Program {
-    /// The name of this flag changed in etcd 3.6.
-    skip_san_flag: &'static str,
+    pub is_3_6_or_later: bool,
 }
 
 impl Program {
@@ -59,12 +62,8 @@ impl Program {
         })
         .await?;
         let help = String::from_utf8_lossy(&[help.stdout, help.stderr].concat()).into_owned();
-        let [new, old] = [
-            "--peer-skip-client-san-verification",
-            "--experimental-peer-skip-client-san-verification",
-        ];
         Ok(Self {
-            skip_san_flag: if help.contains(new) { new } else { old },
+            is_3_6_or_later: help.contains(SKIP_SAN_FLAG),
         })
     }
 
@@ -116,7 +115,10 @@ impl Program {
             .arg("--strict-reconfig-check=false")
             // The authority signs only for hubs, and a hub may dial out from an address not in its
             // name.
-            .arg(self.skip_san_flag);
+            .arg(match self.is_3_6_or_later {
+                true => SKIP_SAN_FLAG,
+                false => SKIP_SAN_FLAG_BEFORE_3_6,
+            });
         for side in ["--", "--peer-"] {
             let tls = &settings.tls;
             command.arg(format!("{side}client-cert-auth"));

@@ -4,7 +4,7 @@
 //! its log. It sends that again at every answer to a heartbeat until the first copy is acknowledged,
 //! so the copies fill the link, and the fuller the link is the more of them there are. etcd has no
 //! setting for this. Raft tolerates the loss of any message, so the [gate](super::gate) drops the
-//! copies. No message is ever changed or made up. See `journal/hub_never_catches_up_on_slow_link.md`.
+//! copies. No message is ever changed or made up. See `journal/bugs/hub_never_catches_up_on_slow_link.md`.
 //!
 //! A member sends most messages in one of two streams, whose integers are big-endian:
 //!

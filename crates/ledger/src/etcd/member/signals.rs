@@ -33,8 +33,8 @@ pub(crate) struct Signals {
     advanced_at: Mutex<Option<Instant>>,
     /// When this hub's last successful write began, and its revision.
     pub(super) last_write: Mutex<Option<(Instant, i64)>>,
-    /// This hub is about to stop, so its member must not take etcd's lead.
-    pub(super) is_retiring: AtomicBool,
+    /// When this hub last handed over. Its member must not take etcd's lead back for its last writes.
+    pub(super) handed_over_at: Mutex<Option<Instant>>,
     /// See [`Ledger::take_warning`](crate::Ledger::take_warning).
     pub is_warned: Arc<AtomicBool>,
     /// The archive has been compared with the ledger, or there is no ledger to compare it with.
@@ -61,7 +61,7 @@ impl Signals {
             applied: AtomicI64::default(),
             advanced_at: Mutex::default(),
             last_write: Mutex::default(),
-            is_retiring: AtomicBool::default(),
+            handed_over_at: Mutex::default(),
             is_compared: watch::Sender::default(),
             was_cut: AtomicBool::default(),
         }

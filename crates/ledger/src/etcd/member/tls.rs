@@ -3,12 +3,31 @@
 use std::sync::Arc;
 
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use rustls::server::WebPkiClientVerifier;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
 use crate::Error;
 use crate::settings::Pem;
+
+/// Under a name that its certificate lacks, no hub would talk to this one's member.
+pub(super) fn require_name(pem: &Pem, host: &str) -> Result<(), Error> {
+    let check = || -> Result<(), Box<dyn std::error::Error>> {
+        let certificate = CertificateDer::from_pem_slice(&pem.certificate)?;
+        let certificate = ParsedCertificate::try_from(&certificate)?;
+        Ok(rustls::client::verify_server_name(
+            &certificate,
+            &ServerName::try_from(host)?,
+        )?)
+    };
+    check().map_err(|error| {
+        Error::Settings(format!(
+            "the ledger's members call this hub {host}, but its certificate for etcd is for another \
+             name ({error}). A hub cannot be renamed: put its first name back in every hub's \
+             settings, and have that name point to this machine"
+        ))
+    })
+}
 
 /// Both ends show a hub's certificate, and accept nothing else.
 pub(super) struct MutualTls {

@@ -7,6 +7,7 @@ use tamsin_protocol::{
     Asker, CompletionTimes, ErasureStatus, Finding, PersonMark, Pseudonym, Remainder, RosterStatus,
     SiteId, Stage, StatusList, Steps,
 };
+use tamsin_tables::in_parts;
 
 use crate::State;
 use crate::across::persons::previews::Remainders;
@@ -208,12 +209,14 @@ impl State {
     /// The same, as they are sent to the site `reader`.
     pub fn status_list(&self, reader: SiteId, pseudonyms: &[Pseudonym]) -> StatusList {
         self.read_ahead(pseudonyms.iter().copied());
-        let mut reporter = Reporter::new(self);
-        StatusList::new(pseudonyms.iter().map(|&pseudonym| {
-            let erased = self.erasures.locate(pseudonym)?;
-            let erasure = self.erasures.at(erased);
-            let requester = erasure.requester.filter(|_| erasure.asked_at == reader);
-            Some((reporter.unmarked_status(erased), requester))
+        StatusList::joined(in_parts(pseudonyms, |part| {
+            let mut reporter = Reporter::new(self);
+            StatusList::new(part.iter().map(|&pseudonym| {
+                let erased = self.erasures.locate(pseudonym)?;
+                let erasure = self.erasures.at(erased);
+                let requester = erasure.requester.filter(|_| erasure.asked_at == reader);
+                Some((reporter.unmarked_status(erased), requester))
+            }))
         }))
     }
 

@@ -13,6 +13,7 @@ use tamsin_protocol::{
     Account, Completion, CompletionDetail, CompletionTimes, Finding, LogIndex, PatientLink,
     Pseudonym, SiteId, Subject,
 };
+use tamsin_tables::map_in_parts;
 
 use super::recorded_persons::member_details;
 use crate::across::erasures::reports::Reporter;
@@ -261,9 +262,17 @@ impl State {
         let completed = self.erasures.completed_after(completions_before);
         let lacks_outcome = |&erased: &Located| self.erasures.at(erased).completed == now.log_index;
         let completed = completed.filter(lacks_outcome).collect_vec();
+        // Nearly all of a storm were held, and have no earlier history.
+        let is_plain = |&erased: &Located| {
+            self.earlier_completion(erased.pseudonym).is_none() && self.was_ever_held(erased)
+        };
         let mut remainders = Remainders::new(self);
-        let outcome = |&erased: &Located| self.find_outcome(erased, &mut remainders);
-        let outcomes = completed.iter().map(outcome).collect_vec();
+        let outcome = |(&erased, is_plain)| match is_plain {
+            true => Finding::Erased,
+            false => self.find_outcome(erased, &mut remainders),
+        };
+        let outcomes = completed.iter().zip(map_in_parts(&completed, is_plain));
+        let outcomes = outcomes.map(outcome).collect_vec();
         for (&erased, outcome) in completed.iter().zip(outcomes) {
             self.erasures.set_outcome(erased, outcome);
         }

@@ -43,9 +43,33 @@ impl State {
         }
     }
 
-    /// What changed after `reach`, as it stands now, and how far that goes. Links come first and
-    /// completions last, so that whoever has a request also has the links that it followed.
-    pub fn page_after(&self, mut reach: Reach) -> (Vec<Subject>, Reach) {
+    /// Cuts the history after `start` into spans of about `changes` each, and returns where the first `count`
+    /// of those end. Links and rosters are not cut.
+    pub fn cuts_after(&self, start: Reach, changes: usize, count: usize) -> Vec<Reach> {
+        let (end, (in_rosters, next_roster)) = (self.reach(), self.rosters_around(start.requests));
+        if start.links != end.links || next_roster.is_some() {
+            return vec![end];
+        }
+        let cut_after = |&last: &Reach| {
+            let requests = end.requests.min(last.requests + changes);
+            let completions = last.completions + changes - (requests - last.requests);
+            // A request stays in one span with the identifiers that it took along.
+            let following = self.erasures.changed_after(requests - in_rosters);
+            let along = following.take_while(|&erased| !self.erasures.at(erased).asked);
+            (last != end).then(|| Reach {
+                requests: requests + along.take(PAGE_SUBJECTS).count(),
+                completions: end.completions.min(completions),
+                ..end
+            })
+        };
+        let cuts = std::iter::successors(Some(start), cut_after);
+        cuts.skip(1).take(count).collect()
+    }
+
+    /// What changed after `reach`, as it stands now, and how far that goes: to `cut` at most, which must be
+    /// one of [`Self::cuts_after`]. Links come first and completions last, so that whoever has a request also
+    /// has the links that it followed.
+    pub fn page_after(&self, mut reach: Reach, cut: Reach) -> (Vec<Subject>, Reach) {
         let mut subjects = Vec::new();
         for change in self.persons.links.changed_after(reach.links) {
             if subjects.len() >= PAGE_LINKS {
@@ -77,7 +101,7 @@ impl State {
 
         let mut reporter = Reporter::new(self);
         let changed = self.erasures.changed_after(reach.requests - in_rosters);
-        for erased in changed.take(end - reach.requests) {
+        for erased in changed.take(end.min(cut.requests) - reach.requests) {
             let request = self.erasures.request_at(erased);
             // A request stays on one page with the identifiers that it took along.
             let limit = PAGE_SUBJECTS * if request.asked { 1 } else { 2 };
@@ -96,7 +120,8 @@ impl State {
         }
 
         let (mut completed, mut counted) = (Vec::new(), subjects.len());
-        for erased in self.erasures.completed_after(reach.completions) {
+        let following = self.erasures.completed_after(reach.completions);
+        for erased in following.take(cut.completions - reach.completions) {
             if counted >= PAGE_COMPLETIONS {
                 break;
             }

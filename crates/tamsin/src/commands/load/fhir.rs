@@ -53,7 +53,7 @@ pub struct Args {
     // Off by default. It lets a load correct values whose exports are no longer at hand;
     // that gain was not measured. It is off because an increment, or an older export, would then
     // remove good values. Turn it on for one load of a full, fresh export. See
-    // journal/whole-stays-from-fhir.md.
+    // journal/decisions/whole-stays-from-fhir.md.
     #[arg(long, requires = "fhir_labels")]
     pub fhir_replace: bool,
     /// Load although the manifest, the server's errors or the download's log say that an export is
@@ -61,14 +61,14 @@ pub struct Args {
     // Off by default. It lets an export be loaded whose errors are about other patients or other
     // data; that gain was not measured. It is off because a stay that lacks results would be trained
     // on as a whole one. Turn it on once you have read the errors. See
-    // journal/is-an-export-whole.md.
+    // journal/decisions/is-an-export-whole.md.
     #[arg(long, requires = "fhir_labels")]
     fhir_partial: bool,
     /// Load although merges or identifiers are in doubt. They are listed and not linked, so send the
     /// right links with `tamsin link` [default: refuse to load]
     // Off by default. It lets an export be loaded before it is mended; that gain was not measured.
     // It is off because an erasure misses the ids that were left unlinked. Turn it on if somebody
-    // will send the listed links by hand. See journal/who-a-fhir-patient-is.md.
+    // will send the listed links by hand. See journal/decisions/who-a-fhir-patient-is.md.
     #[arg(long, requires = "fhir_labels")]
     fhir_leave_unlinked: bool,
     #[command(flatten)]

@@ -10,7 +10,7 @@ pub struct Args {
     /// temperatures in Fahrenheit [default: refuse to load]
     // Off by default. It lets through an honest load that is lopsided, such as a correction of the
     // septic stays alone. It is off because one hospital's wrong labels move the risks at all the
-    // others. Turn it on for one load that you have checked. See journal/a-load-as-a-whole.md.
+    // others. Turn it on for one load that you have checked. See journal/decisions/a-load-as-a-whole.md.
     #[arg(long)]
     accept_implausible: bool,
 }

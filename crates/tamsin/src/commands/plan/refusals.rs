@@ -3,6 +3,7 @@
 use anyhow::Result;
 use tamsin_learn::blend::Blending;
 use tamsin_learn::worth::{Hospital, Worth};
+use tamsin_protocol::handover::HANDOVER_MS;
 use tamsin_protocol::{Layout, ModelSpec, Score, TrainingPlan};
 use tamsin_unlearn::{Forecast, Scenario};
 
@@ -64,7 +65,9 @@ impl Members {
 
     /// The share of the time that is refused, by a forecast that was told the [`Self::share_needed`].
     pub fn share_refused(self, forecast: &Forecast) -> f64 {
+        let is_handed_over = 3_600_000.0 * forecast.longest_wait_hours < HANDOVER_MS as f64;
         match self.blending.shared {
+            _ if is_handed_over => 0.0,
             true => forecast.time_short,
             false => forecast.time_short_at_a_hospital,
         }

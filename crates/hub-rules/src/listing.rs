@@ -1,0 +1,33 @@
+//! When a version only lists its covers, and the sites collect them from the other hubs' [shelves](crate::Shelf).
+//!
+//! A storm changes every base, and every site needs them all before it signs. Collecting them costs one
+//! more round trip, but they then cross the other hubs' lines side by side, and leave the leader's free.
+
+/// Shorter versions, to all sites together, cross even a narrow line in two round trips.
+const BYTES_MIN: usize = 512 << 10;
+/// Longer ones take over a round trip on a gigabit line.
+const BYTES_MAX: usize = 8 << 20;
+/// Between those, covers are listed if they would keep the leader's line busy for this long.
+const BUSY_MS: usize = 75;
+/// About what one changed base adds to a version.
+const COVER_BYTES: usize = 1 << 10;
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Listing {
+    pub(super) other_hubs: usize,
+    /// See [`Hub::list_covers_from`](crate::Hub::list_covers_from).
+    pub(super) chosen_bytes: Option<usize>,
+}
+
+impl Listing {
+    /// Whether so many sites can make a version that is worth listing.
+    pub(super) fn needs_shelves(self, sites: usize) -> bool {
+        self.other_hubs > 0 && sites * sites * COVER_BYTES >= self.chosen_bytes.unwrap_or(BYTES_MIN)
+    }
+
+    /// Whether to list covers of so many bytes, to all sites together.
+    pub(super) fn is_worth(self, bytes: usize, line_bytes_a_ms: usize) -> bool {
+        let fitting_bytes = (BUSY_MS * line_bytes_a_ms).clamp(BYTES_MIN, BYTES_MAX);
+        bytes > self.chosen_bytes.unwrap_or(fitting_bytes)
+    }
+}

@@ -1,0 +1,79 @@
+//! The covers that sites have lately left with this hub, for other sites to collect.
+//!
+//! The shelf is no part of [`Hub`](crate::Hub), so it can answer while the hub applies a storm's entry. It
+//! needs no trust either way: a site takes only the covers whose digests the leader has
+//! [listed](crate::listing), and nobody can ask for a cover without its digest.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use tamsin_protocol::{Digest, LogIndex, Millis, ShelvedCover, SiteId, ToHub, ToSite};
+use tamsin_state::State;
+
+/// A version has one of a site's last few offers.
+const COVERS_A_SITE_MAX: usize = 8;
+/// A hub that is cut off hears of no erasure, so nothing stays for longer than this.
+const KEPT_MS: Millis = 10_000;
+
+struct Shelved {
+    digest: Digest,
+    cover: ShelvedCover,
+    /// See [`ToHub::Offer`].
+    applied: LogIndex,
+    since: Millis,
+}
+
+/// One hub's shelf.
+#[derive(Default)]
+pub struct Shelf {
+    /// Oldest first.
+    covers: BTreeMap<SiteId, VecDeque<Shelved>>,
+}
+
+impl Shelf {
+    /// Whether `message` is for the shelf, and not for the hub's other rules.
+    pub fn takes(message: &ToHub) -> bool {
+        matches!(message, ToHub::Shelve { .. } | ToHub::Collect(_))
+    }
+
+    /// Takes such a message from `site`, and returns the answer if it has one.
+    pub fn receive(&mut self, now: Millis, site: SiteId, message: ToHub) -> Option<ToSite> {
+        match message {
+            ToHub::Shelve { applied, cover } if cover.fits() => {
+                let covers = self.covers.entry(site).or_default();
+                if covers.len() == COVERS_A_SITE_MAX {
+                    covers.pop_front();
+                }
+                covers.push_back(Shelved {
+                    digest: cover.digest(),
+                    cover,
+                    applied,
+                    since: now,
+                });
+                None
+            }
+            ToHub::Collect(wanted) => {
+                let find = |(maker, digest)| {
+                    let mut covers = self.covers.get(&maker)?.iter();
+                    Some(covers.rfind(|it| it.digest == digest)?.cover.clone())
+                };
+                Some(ToSite::Covers(
+                    wanted.into_iter().filter_map(find).collect(),
+                ))
+            }
+            _ => None,
+        }
+    }
+
+    /// Drops what no version can have any more, since it may have seen an erased patient. Call it
+    /// several times a second.
+    pub fn tidy(&mut self, now: Millis, state: &State) {
+        self.covers.retain(|&site, covers| {
+            let member = state.member(site).filter(|member| !member.removed);
+            covers.retain(|cover| {
+                now < cover.since + KEPT_MS
+                    && member.is_some_and(|member| cover.applied >= member.slot.clean_through)
+            });
+            !covers.is_empty()
+        });
+    }
+}

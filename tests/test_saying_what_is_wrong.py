@@ -1,0 +1,180 @@
+"""What the logs, `tamsin status` and `tamsin support` tell an operator."""
+
+import base64
+import glob
+import json
+import os
+import re
+import subprocess
+from collections.abc import Callable
+from pathlib import Path
+
+import requests
+from federation import TAMSIN, Federation, eventually, free_ports, tamsin
+
+
+def status(net: Federation) -> subprocess.CompletedProcess[str]:
+    return subprocess.run([TAMSIN, "status", net.folder], capture_output=True, text=True, check=False)
+
+
+def logged(net: Federation, node: str, words: str) -> list[dict]:
+    lines = (net.folder / f"{node}.log").read_text().split("\n")[:-1]
+    return [json.loads(line) for line in lines if words in line]
+
+
+def test_the_release_is_the_same_wherever_it_is_told(federation: Callable[..., Federation]) -> None:
+    net = federation(1).start()
+    release = tamsin("--version").removeprefix("tamsin ").strip()
+    pattern = r"(\S+) \(wire format (\d+), ledger vocabulary (\d+), folder format (\d+)\)"
+    labels = 'version="{}",wire_format="{}",vocabulary="{}",folder_format="{}"'
+    series = f"tamsin_build_info{{{labels.format(*re.fullmatch(pattern, release).groups())}}} 1"
+    for node in net.nodes:
+        assert series in eventually(lambda: net.call(node, "/metrics")).text
+    eventually(lambda: f"release   {release}" in status(net).stdout)
+
+
+def test_a_site_says_when_it_loses_its_hub_and_when_that_is_over(
+    federation: Callable[..., Federation],
+) -> None:
+    net = federation(1).start()
+    net.load("site-1", [f"P{number}" for number in range(20)])
+    eventually(lambda: logged(net, "site-1", "model answers at this site"))
+    net.kill("hub-1")
+    eventually(
+        lambda: logged(net, "site-1", "has stopped answering") and logged(net, "site-1", "Connection refused")
+    )
+    said = eventually(lambda: (said := status(net)).stdout and said)
+    assert said.returncode == 4 and "is it running" not in said.stdout
+    assert re.search(r"site-1 cannot reach hub-1 at \S+: Connection refused", said.stdout), said.stdout
+
+    answered, reached = (len(logged(net, "site-1", words)) for words in ["model answers", "that hub again"])
+    net.start("hub-1")
+    eventually(lambda: len(logged(net, "site-1", "model answers")) > answered)
+    eventually(lambda: len(logged(net, "site-1", "that hub again")) > reached)
+
+
+def test_a_hub_that_does_not_lead_is_named_only_while_it_is_down(
+    federation: Callable[..., Federation],
+) -> None:
+    net = federation(1, "--hubs", "3").start()
+    own = lambda: net.call("site-1", "/v1/status").json()
+    follower = min({"hub-1", "hub-2", "hub-3"} - {eventually(lambda: own()["leader"])})
+    net.kill(follower)
+    eventually(lambda: list(own()["hubs_unreachable"]) == [follower])
+    net.start(follower)
+    eventually(lambda: own()["hubs_unreachable"] == {})
+
+
+def test_a_leaders_clock_that_is_days_off_is_named(federation: Callable[..., Federation]) -> None:
+    net = federation(1)
+    (library,) = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
+    net.wrapper = ("env", f"LD_PRELOAD={library}", "FAKETIME=+3d", "FAKETIME_DONT_FAKE_MONOTONIC=1")
+    net.launch("hub-1")
+    net.wrapper = ()
+    net.start("site-1")
+    (warning,) = eventually(lambda: logged(net, "site-1", "clock differs"))
+    assert round(warning["ahead_seconds"] / 86400) == 3
+    eventually(lambda: re.search(r"clock is [23]days.* ahead of this machine", status(net).stdout))
+
+
+def test_a_full_etcd_is_named_in_its_own_words(federation: Callable[..., Federation], tmp_path: Path) -> None:
+    first = free_ports(2)
+    client, peer = (f"http://127.0.0.1:{port}" for port in (first, first + 1))
+    flags = [
+        f"--data-dir={tmp_path}/etcd",
+        "--quota-backend-bytes=4000000",
+        f"--initial-cluster=default={peer}",
+    ]
+    flags += [f"--listen-client-urls={client}", f"--advertise-client-urls={client}"]
+    flags += [f"--listen-peer-urls={peer}", f"--initial-advertise-peer-urls={peer}"]
+    with subprocess.Popen(["etcd", *flags], stderr=subprocess.DEVNULL) as etcd, requests.Session() as session:
+        session.trust_env = False
+
+        def is_full() -> bool:
+            pair = {"key": os.urandom(6), "value": bytes(500_000)}
+            body = {name: base64.b64encode(data).decode() for name, data in pair.items()}
+            return "space exceeded" in session.post(f"{client}/v3/kv/put", json=body).text
+
+        try:
+            eventually(lambda: session.get(f"{client}/version").ok)
+            net = federation(1, "--hubs", "3", "--etcd", client).start()
+            net.load("site-1", ["P1"])
+            eventually(is_full)
+            causes = lambda: [line["error"] for line in logged(net, "hub-1", "cannot keep up")]
+            is_right = lambda cause: "database space exceeded" in cause and "no quorum" not in cause
+            eventually(lambda: list(map(is_right, causes()[-3:])) == [True] * 3)
+        finally:
+            etcd.kill()
+
+
+def test_a_hub_whose_name_leads_to_the_wrong_certificate_is_named(
+    federation: Callable[..., Federation],
+) -> None:
+    net = federation(1, "--hubs", "3")
+    settings = net.folder / "hub-1/hub.toml"
+    before, _, after = settings.read_text().rpartition('host = "127.0.0.1", client_port')
+    assert before
+    # Another way to write this machine's address, for which no certificate was made.
+    settings.write_text(f'{before}host = "::ffff:127.0.0.1", client_port{after}')
+    for hub in ["hub-1", "hub-2", "hub-3"]:
+        net.launch(hub)
+    complaint = eventually(lambda: logged(net, "hub-1", "cannot reach a hub by its name"))[0]
+    assert complaint["host"] == "::ffff:127.0.0.1" and "certificate" in complaint["error"]
+
+
+def test_a_bundle_says_what_is_wrong_and_has_no_id_name_or_secret(
+    federation: Callable[..., Federation],
+) -> None:
+    net = federation(1, "--name", "site-1=St Swithun's")
+    site, log = net.folder / "site-1", net.folder / "site-1.log"
+    (site / "webhook.secret").write_text(base64.b64encode(os.urandom(32)).decode())
+    with open(site / "site.toml", "a") as file:
+        url = f"http://127.0.0.1:{free_ports(1)}/?key=opensesame"
+        file.write(f'[webhook]\nurl = "{url}"\nsecret = "webhook.secret"\nat_risk_after = "36h"\n')
+    net.start().load("site-1", [f"MRN-{number}" for number in range(4700, 4720)])
+    request = {"patient_ids": ["MRN-4711"], "reference": "DSR-77"}
+    (erasure,) = net.persist("site-1", "/v1/erasures?wait=complete", json=request)["erasures"]
+    eventually(lambda: logged(net, "site-1", "a webhook was not taken"))
+    with open(log, "a") as file:
+        leak = {
+            "level": "WARN",
+            "message": "Ann Smith has MRN-4712",
+            "error": "pulse of 987654.25",
+            "who": "alice",
+        }
+        file.write(json.dumps(leak) + "\nMRN-4713 in another form\n")
+
+    private = [
+        "MRN-",
+        "DSR-",
+        "Swithun",
+        "Smith",
+        "alice",
+        "987654.25",
+        "opensesame",
+        erasure["id"],
+        str(net.folder),
+    ]
+    private += [
+        file.read_text().strip() for name in ["*.token", "*.key", "*.secret"] for file in site.glob(name)
+    ]
+
+    def bundle(node: str, *flags: object) -> dict:
+        text = tamsin("support", net.folder / node, *flags)
+        assert [each for each in private if each in text] == []
+        assert not re.search(r"[0-9a-f]{32}", text)
+        return json.loads(text)
+
+    running = bundle("site-1", "--log", log)
+    assert running["status"]["patients"] == 19 and "tamsin_webhook_failing 1" in running["metrics"]
+    assert (
+        running["site.toml"]["webhook"]["at_risk_after"] == "36h" and sum(running["data_bytes"].values()) > 0
+    )
+    (first, *_) = (line for line in running["log"] if "a webhook was not taken" in line["message"])
+    assert "Connection refused" in first["error"] and first["timestamp"]
+    eventually(lambda: "tamsin_leading 1" in bundle("hub-1")["metrics"])
+
+    net.kill("site-1")
+    assert "failed" in bundle("site-1")["status"]
+    (site / "site.toml").write_text("MRN-4714 was pasted here")
+    assert "failed" in bundle("site-1")["folder"]
