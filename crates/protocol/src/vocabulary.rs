@@ -19,10 +19,12 @@ impl Vocabulary {
     pub const FIRST: Self = Self(1);
     /// What release 58204880 added.
     pub const SECOND: Self = Self(2);
-    /// What release 0.2.0 adds.
+    /// What release 0718e156 added.
     pub const THIRD: Self = Self(3);
+    /// What release 0.2.0 adds.
+    pub const FOURTH: Self = Self(4);
     /// The newest that this release reads.
-    pub const NEWEST: Self = Self::THIRD;
+    pub const NEWEST: Self = Self::FOURTH;
 
     /// The vocabularies that follow this one, oldest first. Each has a migration, so none is skipped.
     pub fn later(self) -> impl Iterator<Item = Self> {

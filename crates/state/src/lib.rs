@@ -342,8 +342,10 @@ impl State {
             self.find_reused_draft_ids();
         }
         let before = self.log.take_up(vocabulary);
-        self.list_omitted_addenda();
-        if vocabulary >= Vocabulary::THIRD {
+        if vocabulary <= Vocabulary::THIRD {
+            self.list_omitted_addenda();
+        }
+        if vocabulary == Vocabulary::THIRD {
             self.record_listed_apart();
         }
         self.erasures.has_holds = vocabulary >= Vocabulary::SECOND;

@@ -87,6 +87,7 @@ impl History {
         let mut events = vec![
             Event::Genesis(self.genesis.clone()),
             Event::Vocabulary(Vocabulary::THIRD),
+            Event::Vocabulary(Vocabulary::FOURTH),
             Event::Survey,
             Event::Surveyed {
                 unheard: Vec::new(),

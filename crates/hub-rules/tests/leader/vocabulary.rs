@@ -22,7 +22,7 @@ fn a_hub_names_each_later_vocabulary_as_it_takes_the_lead() {
     });
     assert_eq!(
         Vec::from_iter(named),
-        [Vocabulary::SECOND, Vocabulary::THIRD]
+        [Vocabulary::SECOND, Vocabulary::THIRD, Vocabulary::FOURTH]
     );
 }
 

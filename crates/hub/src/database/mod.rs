@@ -26,7 +26,7 @@ use tamsin_tables::{TableId, Tables};
 
 /// To be raised with any change to what [`State`] holds, or to what old entries add up to. Every hub
 /// then replays its whole ledger once, so a release that changes neither leaves it alone.
-const FORMAT: u32 = 19;
+const FORMAT: u32 = 20;
 /// The key of the row that has the [`Header`], and after it all of the state that is not in a table.
 const ROOT_KEY: [u8; 4] = [0; 4];
 
