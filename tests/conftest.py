@@ -5,7 +5,7 @@ import subprocess
 import pytest
 from federation import Federation, port_claims, release_ports
 
-pytest_plugins = ["browsing", "identity_provider", "ward"]
+pytest_plugins = ["browsing", "identity_provider"]
 
 
 @pytest.fixture(autouse=True)

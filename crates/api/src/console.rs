@@ -10,12 +10,8 @@ use axum::routing::get;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use sha2::{Digest, Sha256};
 
-/// The media type of a page.
-pub const PAGE: &str = "text/html; charset=utf-8";
-/// That of a style sheet.
-pub const STYLE: &str = "text/css; charset=utf-8";
-/// That of a script.
-pub const SCRIPT: &str = "text/javascript; charset=utf-8";
+const PAGE: &str = "text/html; charset=utf-8";
+const SCRIPT: &str = "text/javascript; charset=utf-8";
 
 /// A file's name under `/console/`, its media type and its text.
 macro_rules! embed {
@@ -28,17 +24,13 @@ macro_rules! embed {
     };
 }
 
-/// What the ward's page uses too.
-const COMMON_FILES: &[(&str, &str, &str)] = &[
-    embed!("console.css", STYLE),
-    embed!("icon.svg", "image/svg+xml"),
-    embed!("dom.js", SCRIPT),
-];
-
 const FILES: &[(&str, &str, &str)] = &[
     ("", PAGE, include_str!("../console/index.html")),
+    embed!("console.css", "text/css; charset=utf-8"),
+    embed!("icon.svg", "image/svg+xml"),
     embed!("addenda.js", SCRIPT),
     embed!("chain.js", SCRIPT),
+    embed!("dom.js", SCRIPT),
     embed!("draft.js", SCRIPT),
     embed!("drafts.js", SCRIPT),
     embed!("many-drafts.js", SCRIPT),
@@ -73,17 +65,11 @@ fn policy() -> String {
 }
 
 pub fn routes() -> Router {
-    page_routes(FILES)
-}
-
-/// Serves these files under `/console/`, each given by its name, media type and text. The console's
-/// style sheet, icon and `dom.js` are served beside them.
-pub fn page_routes(files: &[(&'static str, &'static str, &'static str)]) -> Router {
     let to_console = || get(async || Redirect::temporary("/console/"));
     let mut router = Router::new()
         .route("/", to_console())
         .route("/console", to_console());
-    for &(name, media_type, text) in COMMON_FILES.iter().chain(files) {
+    for &(name, media_type, text) in FILES {
         let headers = [
             (CONTENT_TYPE, media_type),
             (X_CONTENT_TYPE_OPTIONS, "nosniff"),

@@ -38,7 +38,6 @@ mod review;
 mod routes;
 mod schemas;
 mod server;
-pub mod serving;
 mod sign_in;
 mod spreadsheet;
 mod standby;
@@ -59,7 +58,7 @@ pub use hub::serve_hub;
 pub use memory::share_heap_if_addresses_are_limited;
 pub use parquet_sandbox::parquet_sandbox;
 pub use server::listen;
-use sign_in::{Portal, SignIn};
+use sign_in::SignIn;
 use tamsin_fhir::Mapping;
 use tamsin_office::{Office, Owner};
 use tamsin_records::Columns;
@@ -88,13 +87,8 @@ pub async fn serve(listener: TcpListener, site: Site) -> Result<(), Error> {
     if opens_trail_first {
         site.connect();
     }
-    let sign_in = (config.oidc.as_ref()).map(|settings| {
-        SignIn::new(
-            config,
-            settings,
-            Portal::console(config, settings, office.clone()),
-        )
-    });
+    let sign_in =
+        (config.oidc.as_ref()).map(|settings| SignIn::new(config, settings, office.clone()));
     let app = Arc::new(AppState {
         sign_in: sign_in.transpose()?.map(Arc::new),
         cds_clients: cds_clients::CdsClients::new(config)?,

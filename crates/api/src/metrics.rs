@@ -75,18 +75,13 @@ pub async fn time_request(
 pub struct Scrape(Registry);
 
 impl Scrape {
-    /// Starts with nothing. Every name will begin with `prefix`.
-    pub fn named(prefix: &str) -> Self {
-        Self(Registry::with_prefix(prefix))
-    }
-
     /// Starts with what every node reports. `folders` are those that it writes to.
     pub fn new<'a>(
         folders: impl IntoIterator<Item = &'a PathBuf>,
         hubs: usize,
         hubs_voting: u32,
     ) -> Self {
-        let mut scrape = Self::named("tamsin");
+        let mut scrape = Self(Registry::with_prefix("tamsin"));
         let labels = [
             ("version", release::VERSION.to_owned()),
             ("wire_format", release::WIRE_FORMAT.to_string()),

@@ -14,7 +14,6 @@ pub const MEDIA_TYPE: &str = "application/problem+json";
 
 /// Why a request was refused. No text here may quote a patient's id or a measurement.
 #[derive(Debug, thiserror::Error)]
-#[allow(missing_docs, reason = "each variant's message says what it is")]
 pub enum Refusal {
     #[error("{0}")]
     Malformed(String),
@@ -196,7 +195,6 @@ impl Refusal {
         self.classify().0 == StatusCode::SERVICE_UNAVAILABLE
     }
 
-    /// As the reply shows it.
     pub fn into_problem(self) -> Problem {
         let (status, kind) = self.classify();
         let (row, column) = match &self {

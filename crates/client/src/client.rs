@@ -169,11 +169,6 @@ impl Client {
         })
     }
 
-    /// The same for a caller that knows the federation's columns.
-    pub fn with_columns(self, columns: Columns) -> Self {
-        Self { columns, ..self }
-    }
-
     /// The standard columns, or those that [`Self::with_further_columns`] found.
     pub fn columns(&self) -> &Columns {
         &self.columns

@@ -10,7 +10,7 @@ use crate::error::ChartError;
 use crate::mapping::{Mapping, column_index};
 use crate::observation::Observation;
 use crate::resources::Patient;
-use crate::standing::{Stage, Standing};
+use crate::standing::Standing;
 use crate::stay::StayPeriod;
 
 /// The label turns 1 this long before onset.
@@ -115,18 +115,6 @@ impl Chart {
         let readings = Readings::of(mapping, observation);
         self.readings.extend(readings.usable);
         readings.errors
-    }
-
-    /// Takes a value from a feed in another format. It is in the model's unit, and `column` is
-    /// its place in [`Row::values`].
-    pub fn add_value(&mut self, time: Timestamp, column: usize, value: f32, stage: Stage) {
-        let reported = None;
-        self.readings.push(Reading {
-            time,
-            standing: Standing { stage, reported },
-            column,
-            value,
-        });
     }
 
     /// Takes readings for a load.

@@ -143,19 +143,11 @@ impl<'a> Hospital<'a> {
         let Some(name) = name.map(str::trim) else {
             return Care::Unknown;
         };
-        match self.mapping.is_intensive_care(name) {
+        let mut declared = self.mapping.intensive_care.iter();
+        match declared.any(|unit| unit.eq_ignore_ascii_case(name)) || names_intensive_care(name) {
             true => Care::Intensive,
             false => Care::Other,
         }
-    }
-}
-
-impl Mapping {
-    /// Whether the hospital has declared the unit of this name to give intensive care, or its name
-    /// says so.
-    pub fn is_intensive_care(&self, name: &str) -> bool {
-        let mut declared = self.intensive_care.iter();
-        declared.any(|unit| unit.eq_ignore_ascii_case(name)) || names_intensive_care(name)
     }
 }
 

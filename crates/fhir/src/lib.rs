@@ -53,8 +53,5 @@ pub use naming::{Identifier, Naming, is_common_uri};
 pub use observation::Observation;
 pub use outcome::Outcome;
 pub use prefetch::{Caveat, ChartedStay, Prefetched};
-pub use pressure::names_other_pressure;
 pub use resources::{Bundle, Patient, Resource};
 pub use skip::{Skip, Skipped};
-pub use standing::Stage;
-pub use stay::ABSENCE_MAX;

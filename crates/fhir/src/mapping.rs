@@ -231,19 +231,6 @@ impl Mapping {
         first.map(|&rule| &self.rules[rule])
     }
 
-    /// Whether the mapping has a rule for this system and code, or says to ignore it.
-    pub fn lists(&self, code: (&str, &str)) -> bool {
-        self.listed(code).is_some()
-    }
-
-    /// The measurement that a code may be, whatever a mapping says of it.
-    pub fn may_be((system, code): (&str, &str)) -> Option<Column> {
-        RELATED_CODES
-            .get(code)
-            .copied()
-            .filter(|_| code_system(system) == LOINC)
-    }
-
     fn listed(&self, (system, code): (&str, &str)) -> Option<&Vec<usize>> {
         self.rules_of_code.get(code_system(system))?.get(code)
     }

@@ -55,15 +55,6 @@ pub(crate) fn is_other_pressure<'a>(
             }))
 }
 
-/// The same for a feed in another format, which gives the `name` of a value and that of its `panel`.
-pub fn names_other_pressure(column: Column, name: &str, panel: &str) -> bool {
-    is_other_pressure(
-        column,
-        &Concept::called(name),
-        [Concept::called(panel)].iter(),
-    )
-}
-
 fn words(text: &str) -> impl Iterator<Item = &str> {
     text.split(|c: char| !c.is_alphabetic())
         .filter(|word| !word.is_empty())

@@ -164,15 +164,6 @@ pub struct Patient {
 }
 
 impl Patient {
-    /// A patient of whom only these two are known, each written as FHIR does.
-    pub fn described(gender: Option<String>, birth_date: Option<String>) -> Self {
-        Self {
-            gender,
-            birth_date,
-            ..Self::default()
-        }
-    }
-
     /// FHIR allows a bare year or month of birth, which is taken at its middle.
     pub(crate) fn born(&self) -> Option<Date> {
         let text = self.birth_date.as_deref()?;
@@ -379,13 +370,6 @@ pub(crate) struct Concept {
 }
 
 impl Concept {
-    pub(crate) fn called(text: &str) -> Self {
-        Self {
-            coding: Vec::new(),
-            text: Some(text.into()),
-        }
-    }
-
     /// Each code after its system, which is empty if the server gives none.
     pub(crate) fn codes(&self) -> impl Iterator<Item = (&str, &str)> {
         self.coding.iter().filter_map(|coding| {

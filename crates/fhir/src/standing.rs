@@ -13,14 +13,10 @@ pub(crate) struct Standing {
     pub reported: Option<Reported>,
 }
 
-/// How far a result has come.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Stage {
-    /// It has not been verified.
+pub(crate) enum Stage {
     Preliminary,
-    /// It has.
     Final,
-    /// It was changed after that.
     Corrected,
 }
 

@@ -16,7 +16,7 @@ use crate::visits::Filing;
 /// department's lactate is.
 pub(crate) const LEAD_UP: SignedDuration = SignedDuration::from_hours(24);
 /// A patient who is back in intensive care sooner than this, as after an operation, has one stay.
-pub const ABSENCE_MAX: SignedDuration = SignedDuration::from_hours(24);
+const ABSENCE_MAX: SignedDuration = SignedDuration::from_hours(24);
 
 /// Bounds the work for each observation. A stay with more later Encounters ends at the first of them.
 const ABSENCES_MAX: usize = 256;

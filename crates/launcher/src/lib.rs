@@ -4,7 +4,6 @@
 mod drive;
 mod ports;
 mod process;
-mod ward;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -22,7 +21,6 @@ use tempfile::TempDir;
 pub use self::drive::{PATIENCE, complete, erase, load, load_population, settle};
 pub use self::ports::Ports;
 use self::process::Process;
-pub use self::ward::LocalWard;
 
 const FEDERATION: &str = "federation";
 const PORTS_A_NODE: usize = 4;
@@ -382,8 +380,6 @@ impl Drop for LocalFederation {
         for node in self.nodes() {
             _ = fs::remove_file(self.witness(&node));
         }
-        let ward = tamsin_node::witness_path(&self.dir.join("site-1.ward"));
-        _ = fs::remove_dir_all(ward.with_extension("ward"));
         if self.spec.print_logs {
             for node in self.nodes() {
                 eprintln!("--- the log of {node} ends:\n{}", self.log_tail(&node));

@@ -42,8 +42,6 @@ pub enum Role {
     Erase,
     /// Read erasures, certificates and lineages, and run audits.
     Audit,
-    /// See the patients on the page of `tamsin ward`, and snooze their alerts.
-    Ward,
     /// Everything.
     Admin,
 }

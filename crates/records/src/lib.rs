@@ -53,7 +53,7 @@ pub use self::record::{
     is_padding,
 };
 pub use self::schema::{Columns, DeclarationError, FURTHER_MAX, Schema};
-pub use self::screening::{DEMOGRAPHICS, Doubt, Doubts, GAP_HOURS, screen};
+pub use self::screening::{Doubt, Doubts, GAP_HOURS, screen};
 
 /// A format that a site accepts over HTTP.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -27,7 +27,7 @@ const POSSIBLE: [(&str, f32, f32); MEASUREMENTS.len()] = [
 
 const AGE: usize = 34;
 /// These columns describe the patient and the admission, and are not measured during the stay.
-pub const DEMOGRAPHICS: Range<usize> = AGE..MEASUREMENTS.len();
+pub(crate) const DEMOGRAPHICS: Range<usize> = AGE..MEASUREMENTS.len();
 const ADULT_YEARS: f32 = 18.0;
 /// This many hours in a row without a measurement are a whole nursing shift that the model cannot
 /// see.

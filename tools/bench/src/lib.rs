@@ -21,7 +21,6 @@ mod promises;
 mod report;
 mod scenario;
 mod traffic;
-pub mod ward;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;

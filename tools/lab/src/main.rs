@@ -6,7 +6,6 @@ mod chaos;
 mod history;
 mod program;
 mod simulate;
-mod ward;
 
 use std::process::ExitCode;
 
@@ -28,7 +27,6 @@ enum Command {
     Chaos(chaos::Args),
     History(history::Args),
     Simulate(simulate::Args),
-    Ward(ward::Args),
 }
 
 fn main() -> ExitCode {
@@ -38,7 +36,6 @@ fn main() -> ExitCode {
         Command::Chaos(args) => chaos::run(args),
         Command::History(args) => history::run(args),
         Command::Simulate(args) => simulate::run(args),
-        Command::Ward(args) => ward::run(args),
     })
 }
 

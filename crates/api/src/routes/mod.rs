@@ -1,7 +1,6 @@
 //! Every route of a site, and who may call it.
 
 mod asking;
-mod bedside;
 mod cds;
 mod charts;
 mod decisions;
@@ -36,7 +35,7 @@ mod systems;
 mod trail;
 mod workers;
 
-use tamsin_node::access::Role::{Admin, Audit, Erase, Index, Load, Predict, Ward};
+use tamsin_node::access::Role::{Admin, Audit, Erase, Index, Load, Predict};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -44,7 +43,7 @@ use crate::app::App;
 use crate::lane::Lane;
 
 /// Any valid token.
-const ANYONE: &[tamsin_node::access::Role] = &[Predict, Load, Index, Erase, Audit, Ward];
+const ANYONE: &[tamsin_node::access::Role] = &[Predict, Load, Index, Erase, Audit];
 
 /// A lane for these roles that takes so many requests at a time, and its routes.
 macro_rules! lane {
@@ -60,7 +59,6 @@ pub fn lanes() -> Vec<(Lane, OpenApiRouter<App>)> {
         lane!(&[Predict], 2048 => predict::predict, cds::sepsis_risk),
         lane!(&[Predict], 64 => predict::predict_batch),
         lane!(&[Load], 256 => records::load, records::load_stays, systems::use_systems),
-        lane!(&[Load], 4 => bedside::look_up_inpatients),
         lane!(&[Load, Index, Erase], 256 => links::link, charts::assert_charts, links::withdraw),
         // A storm may come as thousands of single requests, each waiting to be complete.
         lane!(&[Erase], 8192 => asking::erase, erasure_lists::send_erasure_list),

@@ -11,8 +11,8 @@ use super::failure::Failure;
 /// The most that OpenID Connect allows a subject.
 const CLAIM_BYTES_MAX: usize = 255;
 
-/// The person whom the verified `claims` describe, if they have one of the `wanted` roles.
-pub fn person(claims: &Value, settings: &Oidc, wanted: &[Role]) -> Result<Caller, Failure> {
+/// The person whom the verified `claims` describe.
+pub fn person(claims: &Value, settings: &Oidc) -> Result<Caller, Failure> {
     let text = |name: &str| claim(claims, name).as_str().filter(|text| is_plain(text));
     let unusable = |name: &str, why: &str| {
         Failure::Unconfirmed(format!("the ID token has no usable claim {name:?}: {why}"))
@@ -48,7 +48,7 @@ pub fn person(claims: &Value, settings: &Oidc, wanted: &[Role]) -> Result<Caller
         created_at: now,
         expires_at: Some(now + settings.session_lifetime),
     };
-    if wanted.iter().any(|&role| person.may(role)) {
+    if person.may(Role::Erase) || person.may(Role::Audit) {
         Ok(person)
     } else {
         Err(Failure::NoRole(person.name))
@@ -117,8 +117,7 @@ mod tests {
         }))
         .unwrap();
         let roles = |claims| {
-            let person = person(&claims, &settings, &[Role::Erase, Role::Audit])
-                .map_err(|failure| failure.code());
+            let person = person(&claims, &settings).map_err(|failure| failure.code());
             person.map(|person| Vec::from_iter(person.roles))
         };
         let nested = json!({"sub": "a", "realm": {"groups": ["board", 7, "privacy", "admin"]}});
@@ -148,7 +147,7 @@ mod tests {
             "roles": {"privacy": ["erase"], "4711": ["erase"]},
         }))
         .unwrap();
-        let outcome = |claims| match person(&claims, &settings, &[Role::Erase, Role::Audit]) {
+        let outcome = |claims| match person(&claims, &settings) {
             Ok(person) => person.name,
             Err(Failure::Unconfirmed(cause)) => cause,
             Err(failure) => failure.code().into(),

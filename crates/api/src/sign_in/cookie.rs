@@ -5,15 +5,16 @@ use std::time::Duration;
 
 use axum::http::HeaderMap;
 use axum::http::header::{COOKIE, HeaderName, SET_COOKIE};
+use tamsin_protocol::SiteId;
 
-/// Browsers do not keep the ports of one host apart, so each page names its own.
+/// Browsers do not keep the ports of one host apart, so each site names its own.
 pub struct Cookie {
     name: String,
     same_site: &'static str,
 }
 
 impl Cookie {
-    pub fn session(site: &str) -> Self {
+    pub fn session(site: SiteId) -> Self {
         Self {
             name: format!("__Host-tamsin-{site}-session"),
             same_site: "Strict",
@@ -21,7 +22,7 @@ impl Cookie {
     }
 
     /// It must come along when the provider, which is another site, sends the browser back.
-    pub fn attempt(site: &str) -> Self {
+    pub fn attempt(site: SiteId) -> Self {
         Self {
             name: format!("__Host-tamsin-{site}-attempt"),
             same_site: "Lax",

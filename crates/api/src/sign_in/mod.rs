@@ -9,7 +9,6 @@ mod claims;
 mod cookie;
 mod failure;
 mod id_token;
-mod portal;
 mod provider;
 mod sessions;
 
@@ -24,7 +23,6 @@ use axum::routing::{get, post};
 use axum::{Json, Router, middleware};
 use cookie::Cookie;
 use failure::Failure;
-pub use portal::{Portal, Register};
 use provider::Provider;
 use reqwest::Url;
 use serde::Deserialize;
@@ -32,12 +30,12 @@ use serde_json::{Value, json};
 use sessions::Sessions;
 use tamsin_node::access::Caller;
 use tamsin_node::{Oidc, SiteConfig, clock};
+use tamsin_office::{Action, Event, Office};
 use tamsin_protocol::Digest;
 
 use crate::error::Error;
 use crate::problem::{Refusal, Result};
 
-/// The sessions of one page, and the provider that opens them.
 pub struct SignIn {
     provider: Provider,
     /// Where a sign-in begins. Its cookie must be set for the host that the provider returns to.
@@ -45,16 +43,15 @@ pub struct SignIn {
     /// See [`Attempt`].
     key: Digest,
     sessions: Sessions,
-    portal: Portal,
+    office: Office,
     attempt_cookie: Cookie,
     session_cookie: Cookie,
 }
 
 impl SignIn {
-    /// Checks the settings. It does not call the provider.
-    pub fn new(config: &SiteConfig, settings: &Oidc, portal: Portal) -> Result<Self, Error> {
+    pub fn new(config: &SiteConfig, settings: &Oidc, office: Office) -> Result<Self, Error> {
         let address = |path| {
-            let site = Url::parse(&portal.url);
+            let site = Url::parse(settings.site_url.as_ref().unwrap_or(&config.url));
             (site.and_then(|site| site.join(path)).ok())
                 .filter(|url| url.scheme() == "https")
                 .ok_or_else(|| Error::Oidc("its site_url must be an https URL".into()))
@@ -65,9 +62,9 @@ impl SignIn {
             start: address("/console/sign-in")?,
             key: attempt::random(),
             sessions: Sessions::default(),
-            attempt_cookie: Cookie::attempt(&portal.name),
-            session_cookie: Cookie::session(&portal.name),
-            portal,
+            office,
+            attempt_cookie: Cookie::attempt(config.id),
+            session_cookie: Cookie::session(config.id),
         })
     }
 
@@ -88,7 +85,7 @@ impl SignIn {
             .and_then(|seed| Attempt::resume(&self.key, seed, &state, clock::wall_ms()))
             .ok_or(Failure::NotBegun)?;
         let claims = (self.provider).redeem(&attempt, code).await?;
-        claims::person(&claims, &self.provider.settings, self.portal.roles)
+        claims::person(&claims, &self.provider.settings)
     }
 
     /// Sends the browser back to the sign-in page, which says why.
@@ -101,9 +98,7 @@ impl SignIn {
             Failure::NoRole(person) => who = Some(person.as_str()),
             Failure::NotBegun | Failure::Declined => {}
         }
-        self.portal
-            .register
-            .refused(who, &format!("sign-in: {failure}"));
+        self.office.refused(who, &format!("sign-in: {failure}"));
         Redirect::to(&format!("/console/?refused={}", failure.code()))
     }
 }
@@ -171,7 +166,13 @@ async fn finish(State(site): State<Arc<SignIn>>, headers: HeaderMap, uri: Uri) -
         Ok(person) => person,
         Err(failure) => return site.refuse(&failure).into_response(),
     };
-    site.portal.register.signed_in(&person);
+    let known_as = person.display_name.as_ref().unwrap_or(&person.name);
+    let event = Event {
+        display_name: person.display_name.clone(),
+        ..Event::new(Action::SignedIn, &person.name)
+    };
+    site.office
+        .note(event.detail(&format!("through the identity provider, as {known_as}")));
     // Whoever used this browser before is signed out by it.
     if let Some(earlier) = site.session_cookie.read(&headers) {
         site.sessions.close(earlier);
@@ -192,6 +193,7 @@ async fn sign_out(State(site): State<Arc<SignIn>>, headers: HeaderMap) -> Result
     if let Some(secret) = site.session_cookie.read(&headers) {
         site.sessions.close(secret);
     }
-    site.portal.register.signed_out(&person);
+    site.office
+        .note(Event::new(Action::SignedOut, &person.name));
     Ok((StatusCode::NO_CONTENT, [site.session_cookie.clear()]).into_response())
 }

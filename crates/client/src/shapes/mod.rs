@@ -2,7 +2,6 @@
 //! from here.
 
 mod addenda;
-mod bedside;
 mod decisions;
 mod erasure_lists;
 mod export;
@@ -31,7 +30,6 @@ use tamsin_protocol::{Digest, Finding, HospitalName, Pseudonym, ShardId, Stage};
 use utoipa::ToSchema;
 
 pub use self::addenda::Addendum;
-pub use self::bedside::*;
 pub use self::decisions::*;
 pub use self::erasure_lists::*;
 pub use self::export::*;

@@ -44,7 +44,6 @@ mod trail;
 mod training_plan;
 mod up;
 mod verify;
-mod ward;
 
 macro_rules! commands {
     ($($name:ident => $module:ident,)*) => {
@@ -76,7 +75,6 @@ commands! {
     Link => link,
     Missing => missing,
     Predict => predict,
-    Ward => ward,
     Erase => erase,
     Retention => retention,
     Drafts => drafts,

@@ -30,7 +30,7 @@ enum Action {
         site: PathBuf,
         /// Who will bear it. Logs show this name as who asked
         name: String,
-        /// What it may be used for: predict, load, index, erase, audit, ward or admin
+        /// What it may be used for: predict, load, index, erase, audit or admin
         #[arg(
             long = "role",
             value_name = "ROLE,..",

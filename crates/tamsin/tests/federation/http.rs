@@ -143,12 +143,7 @@ async fn each_route_admits_only_its_roles() {
     );
     check(
         "load",
-        &[
-            "POST /v1/bedside/lookup",
-            "POST /v1/records",
-            "POST /v1/stays",
-            "POST /v1/systems/use",
-        ],
+        &["POST /v1/records", "POST /v1/stays", "POST /v1/systems/use"],
     );
     check(
         "load index erase",

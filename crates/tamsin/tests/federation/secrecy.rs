@@ -368,14 +368,8 @@ async fn a_token_opens_what_its_role_allows_until_it_is_revoked() -> Result<()> 
             );
             assert_eq!(
                 status(&loader).await != 403,
-                open || [
-                    "/v1/records",
-                    "/v1/stays",
-                    "/v1/charts",
-                    "/v1/systems/use",
-                    "/v1/bedside/lookup"
-                ]
-                .contains(&&*path)
+                open || ["/v1/records", "/v1/stays", "/v1/charts", "/v1/systems/use"]
+                    .contains(&&*path)
                     || path.starts_with("/v1/links"),
                 "{path}"
             );

@@ -3,7 +3,6 @@
 mod erasure;
 mod serve;
 mod story;
-mod ward;
 
 use std::sync::Arc;
 
@@ -30,8 +29,7 @@ const MODEL: [&str; 5] = [
 /// patients, and deletes it all afterwards. It fails if anything that it shows does not hold.
 #[derive(clap::Args)]
 pub struct Args {
-    /// Then keep running with live traffic, and print how to sign in to the console and to a ward's
-    /// page. Ctrl-C ends it
+    /// Then keep running with live traffic, and print how to sign in to the console. Ctrl-C ends it
     #[arg(long)]
     serve: bool,
 }

@@ -1,4 +1,4 @@
-//! Keeps the demonstration alive, for the console and the ward to have something to show.
+//! Keeps the demonstration alive, for the console to have something to show.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -22,23 +22,16 @@ pub async fn serve(cluster: &LocalFederation, population: &Population) -> Result
     let patients: Vec<_> = (1000..1003)
         .map(|patient| population.id(patient).expose().to_owned())
         .collect();
-    let ward = cluster.start_ward().await?;
     println!("\nIt is still running, with predictions, new patients and erasures. Ctrl-C ends it.");
     println!("  console   {}/console", site.url());
-    println!("  ward      {}", ward.page.url());
     println!(
         "            (your browser will warn, because the certificate is this federation's own)"
     );
     println!("  token     {}", token.trim());
     println!("  patients  {}, ...", patients.join(", "));
     println!("  try       tamsin status {}", dir.display());
-    let feed = async {
-        if let Err(error) = super::ward::feed(ward.feed, population).await {
-            eprintln!("The ward's feed has stopped: {error}");
-        }
-    };
     tokio::select! {
-        _ = async { tokio::join!(bustle(cluster, population), feed) } => Ok(()),
+        () = bustle(cluster, population) => Ok(()),
         signalled = interrupted() => signalled,
     }
 }
