@@ -691,7 +691,7 @@ def documented(h):
     yield from ((e["exit"] is None, e, f"{e['node']} exited by itself") for e in h.by_op["alive"])
     leaving = {e["leaving"] for e in h.by_op["propose"]}
     also = {"erase": [409], "approve": [403, 404, 409], "cancel": [404, 409], "certificate": [404, 409], "draft": [404], "version": [404], "contribution": [404],
-            "me": [401], "meddle": [403], "mistyped": [422], "batch-draft": [404], "batch-approval": [404, 409], "list": [404], "letter": [404]}
+            "me": [401], "meddle": [403], "mistyped": [422], "batch-draft": [404], "batch-approval": [404, 409], "list": [404]}
     for e in h.events:
         if "status" in e:
             forbidden = e["site"] in leaving or (e["op"], e["who"]) == ("erase", "feed")

@@ -20,7 +20,6 @@ from charts import ChartStories
 from clients import COLUMNS, together, until
 from half_alive import HalfAliveScenes
 from lasting import LastingScenes
-from letters import LetterClients
 from nodes import (
     COLLECTS_BASES,
     HUBS,
@@ -47,7 +46,7 @@ LEARNERS["python"] = ["--shards", 2, "--slices", 2]  # and --worker
 TREES = Path(__file__).resolve().with_name("marked_trees.py")
 
 
-class Run(RestoringScenes, LastingScenes, ChartStories, OverlappingScenes, HalfAliveScenes, RetrainingScenes, LetterClients):
+class Run(RestoringScenes, LastingScenes, ChartStories, OverlappingScenes, HalfAliveScenes, RetrainingScenes):
     """The faults, the operator who follows the runbooks after each, and the end."""
 
     @contextmanager
@@ -319,7 +318,6 @@ class Run(RestoringScenes, LastingScenes, ChartStories, OverlappingScenes, HalfA
         self.threads += [self.repeat(self.probe_hub, hub, 0.15) for hub in HUBS] + [self.repeat(self.wait_for_state, n, 0.2) for n in range(2)]
         self.threads += [self.repeat(self.clerk, f"clerk{n}", 0.5) for n in range(6)]
         self.threads += [self.repeat(self.certify, None, 0.1), self.repeat(lambda rng, _: self.scan(rng.choice(self.sites)), None, 0.3)]
-        self.threads += [self.repeat(self.take_letter, None, 0.2)]
         self.back_up_in_turn(SITES + HUBS)
         later_decks = [] if kinds else [self.last_deck, self.default_lease_faults]
         if self.strike(kinds or list(self.deck()), seconds) and all(self.strike(list(deck()), 0) for deck in later_decks):

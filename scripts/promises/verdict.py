@@ -6,7 +6,6 @@ import sys
 import judge_half_alive  # noqa: F401
 import judge_keepers  # noqa: F401
 import judge_lasting  # noqa: F401
-import judge_letters  # noqa: F401
 import judge_lists  # noqa: F401
 import judge_persons  # noqa: F401
 import judge_refusing  # noqa: F401

@@ -78,7 +78,7 @@ export function progress({ accepted_at, completed_at, earlier_completed_at, due_
 function showErasure(id) {
   const [summary, proof, checkpoints] = [h("div.stack"), h("div.stack"), h("div.stack")];
   const details = fold("Technical details", facts({ "Request id": h("code", id) }), checkpoints);
-  const signal = openDialog(["Request ", shortId(id)], summary, proof, letterButton(id), details);
+  const signal = openDialog(["Request ", shortId(id)], summary, proof, details);
   let certified;
   keepFresh(signal, async () => {
     const erasure = await ask(`/v1/erasures/${id}`);
@@ -156,11 +156,7 @@ function certificateButtons(id) {
   const message = h("p.error", { role: "alert" });
   // The file is handed on byte for byte: JavaScript's numbers could not carry all that is signed.
   const save = attempt(message, async () => download(`certificate-${id}.json`, await (await request(`/v1/erasures/${id}/certificate`)).blob()));
-  const print = attempt(message, async () => {
-    const html = await (await request(`/v1/erasures/${id}/certificate.html`)).text();
-    if (!html.includes("<title>Certificate of erasure ")) throw new Error(FOREIGN_PAGE);
-    printPage(html, "Printable certificate");
-  });
+  const print = attempt(message, async () => printPage(await (await request(`/v1/erasures/${id}/certificate.html`)).text()));
   return h("div",
     h("div.actions",
       h("button.primary", { onclick: save }, "Download certificate"),
@@ -168,16 +164,10 @@ function certificateButtons(id) {
     message);
 }
 
-/** The letter is true at any stage, so an open request has one too. */
-function letterButton(id) {
-  const message = h("p.error", { role: "alert" });
-  const onclick = attempt(message, async () => printPage((await ask(`/v1/erasures/${id}/letter`)).html, "Letter to the patient"));
-  return h("div", h("div.actions", h("button", { onclick }, "Print a letter to the patient")), message);
-}
-
 /** A link could not carry the token, so the page is fetched and printed from a hidden frame. */
-function printPage(html, title) {
+function printPage(html) {
+  if (!html.includes("<title>Certificate of erasure ")) throw new Error(FOREIGN_PAGE);
   document.querySelector("iframe")?.remove();
-  const frame = h("iframe", { srcdoc: html, title, tabindex: -1, onload: () => frame.contentWindow.print() });
+  const frame = h("iframe", { srcdoc: html, title: "Printable certificate", tabindex: -1, onload: () => frame.contentWindow.print() });
   document.querySelector("dialog").append(frame);
 }

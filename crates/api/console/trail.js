@@ -26,7 +26,6 @@ const ACTIONS = {
   unwitnessed: ["The trail could not be checked for gaps, because the ledger had been lost"],
   approval_overtaken: ["An approval did nothing, because another decision came first"],
   cancellation_overtaken: ["A cancellation did nothing, because another decision came first"],
-  letter_issued: ["Took a letter to the patient", true],
   certificate_issued: ["Took a certificate", true],
   request_opened: ["Opened a closed request", true],
   request_unconfirmed: ["Got no confirmation of a request"],
@@ -75,7 +74,7 @@ const ACTIONS = {
 };
 
 /** After these, a patient's pseudonym is also the id of a request. */
-const NAME_REQUESTS = new Set(["erasure_requested", "draft_approved", "certificate_issued", "letter_issued", "request_opened", "patients_erased", "linked_identifiers_erased", "request_recovered"]);
+const NAME_REQUESTS = new Set(["erasure_requested", "draft_approved", "certificate_issued", "request_opened", "patients_erased", "linked_identifiers_erased", "request_recovered"]);
 /** One patient may have several of what these count. */
 const COUNT_IDENTIFIERS = new Set(["linked", "links_restored", "unlinked", "restoration_confirmed", "withdrawal_confirmed", "late_link_held", "linked_identifiers_erased", "draft_submitted", "draft_cancelled"]);
 const OF_THE_SITE = new Set(["started", "gap", "events_dropped", "standby_loaded", "standby_removed", "standby_damaged", "standby_began", "standby_ended"]);

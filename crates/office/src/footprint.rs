@@ -24,7 +24,6 @@ impl Weight {
             | Action::SignedOut
             | Action::Refused
             | Action::CertificateIssued
-            | Action::LetterIssued
             | Action::RequestOpened
             | Action::RequestUnconfirmed
             | Action::PatientsErased

@@ -29,7 +29,6 @@ impl Postponed {
             | Action::Previewed
             | Action::LookedUp
             | Action::CertificateIssued
-            | Action::LetterIssued
             | Action::Exported
             | Action::StaysReplaced
             | Action::RequestsSearched

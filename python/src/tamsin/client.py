@@ -704,11 +704,6 @@ class Client:
         """The proof of a complete erasure, to keep and to `verify`."""
         return self._call("GET", f"/v1/erasures/{erasure_id}/certificate").content
 
-    def letter(self, erasure_id: str, *, html: bool = False) -> str:
-        """A letter that tells the patient what has become of a request, as plain text or as a page to print."""
-        letter = self._call("GET", f"/v1/erasures/{erasure_id}/letter").json()
-        return str(letter["html" if html else "text"])
-
     def certificates(self, erasure_ids: Sequence[str]) -> list[bytes]:
         """The proofs of many complete erasures, in the order asked. This is far faster than one at a time."""
         ids = listed_ids(erasure_ids, "erasure_ids")

@@ -11,7 +11,6 @@ mod export;
 mod export_lines;
 mod inputs;
 mod lease;
-mod letter;
 mod lineage;
 mod links;
 mod lists;
@@ -81,7 +80,7 @@ pub fn lanes() -> Vec<(Lane, OpenApiRouter<App>)> {
         lane!(&[Erase, Audit], 16 => registries::list_registries, registries::list_departures),
         lane!(&[Admin], 16 => members::invite, members::remove, systems::declare),
         lane!(&[Erase, Audit], 256 =>
-            proof::certificate, proof::printable, proof::holders, letter::letter,
+            proof::certificate, proof::printable, proof::holders,
             proof::head, proof::entry, proof::keys
         ),
         lane!(&[Erase, Audit], 16 => proof::certificates),

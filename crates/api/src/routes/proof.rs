@@ -226,7 +226,7 @@ pub async fn holders(
     Ok(([(CONTENT_TYPE, "application/json")], body))
 }
 
-/// Gives out what `write` makes of a certificate, and notes that in the audit trail.
+/// Clients fetch certificates by the thousand, so the work gives way to predictions.
 async fn issue(
     app: App,
     action: Action,
@@ -234,28 +234,18 @@ async fn issue(
     id: Pseudonym,
     write: impl FnOnce(&Signed<Certificate>, &Explanation) -> String + Send + 'static,
 ) -> Result<String> {
-    let text = read_certificate(&app, pass, id, write).await?;
-    let event = Event::new(action, &pass.caller.name).about(vec![id]);
-    app.office.note(event);
-    Ok(text)
-}
-
-/// Clients fetch certificates by the thousand, so the work gives way to predictions.
-pub(super) async fn read_certificate<T: Send + 'static>(
-    app: &App,
-    pass: &Pass,
-    id: Pseudonym,
-    read: impl FnOnce(&Signed<Certificate>, &Explanation) -> T + Send + 'static,
-) -> Result<T> {
     expect_evidence(pass, 1).await?;
-    let evidence = fetch_in_room(app, pass, &[id]).await?.remove(0);
+    let evidence = fetch_in_room(&app, pass, &[id]).await?.remove(0);
     make_room_for(pass, std::slice::from_ref(&evidence)).await?;
     let site = app.site.clone();
     let work = move || {
         site.certify(id, evidence)
-            .map(|(certificate, explanation)| read(&certificate, &explanation))
+            .map(|(certificate, explanation)| write(&certificate, &explanation))
     };
-    Ok(pools::bulk(work).await?)
+    let text = pools::bulk(work).await?;
+    let event = Event::new(action, &pass.caller.name).about(vec![id]);
+    app.office.note(event);
+    Ok(text)
 }
 
 async fn fetch_evidence(app: &App, id: Pseudonym) -> Result<Evidence> {

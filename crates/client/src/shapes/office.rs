@@ -309,8 +309,6 @@ pub enum Action {
     LossConfirmed,
     /// An officer decided that the ledger goes on without what it lacks of an earlier line.
     LossDismissed,
-    /// A letter to the patient was given out.
-    LetterIssued,
 }
 
 impl fmt::Display for Action {
@@ -390,15 +388,6 @@ pub struct Event {
     /// The patients, by the ids that their erasures have or would have.
     #[schema(value_type = Vec<String>)]
     pub pseudonyms: Vec<Pseudonym>,
-}
-
-/// A letter that tells a patient what has become of a request.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct PatientLetter {
-    /// As plain text, for a hospital's own paper.
-    pub text: String,
-    /// The same words as a page to print, which needs no other file.
-    pub html: String,
 }
 
 /// Those who have signed in at a site through its identity provider.

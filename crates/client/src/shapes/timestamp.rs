@@ -20,13 +20,6 @@ impl Timestamp {
     pub fn now() -> Self {
         SystemTime::now().into()
     }
-
-    /// Its day in UTC, such as "8 January 2027".
-    pub fn day_in_words(self) -> String {
-        let time = jiff::Timestamp::from_millisecond(self.0.min(END_OF_9999_MS) as i64);
-        let time = time.unwrap_or(jiff::Timestamp::MAX);
-        time.strftime("%-d %B %Y").to_string()
-    }
 }
 
 impl From<SystemTime> for Timestamp {

@@ -18,7 +18,6 @@ mod invite;
 mod join;
 mod learner;
 mod lease;
-mod letter;
 mod link;
 mod load;
 mod missing;
@@ -86,7 +85,6 @@ commands! {
     Evaluate => evaluate,
     Model => model,
     Standby => standby,
-    Letter => letter,
     Export => export,
     Trail => trail,
     Learner => learner,
