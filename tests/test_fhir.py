@@ -1,7 +1,6 @@
 """CDS Hooks and bulk exports, with every resource built and checked by fhir.resources."""
 
 import json
-import math
 import re
 import subprocess
 from datetime import UTC, datetime, timedelta
@@ -112,18 +111,10 @@ def loading(net, chart):
     ]
 
 
-def set_threshold(net: Federation, threshold: float | None) -> None:
-    settings = net.folder / "site-1/site.toml"
-    line = "# alert_threshold = 0.05" if threshold is None else f"alert_threshold = {threshold!r}"
-    settings.write_text(re.sub(r"(?m)^(# )?alert_threshold = .*", line, settings.read_text()))
-
-
 @pytest.fixture
 def net(federation):
-    """No risk reaches its threshold, so that only doubts change a card's indicator."""
-    net = federation(1, "--lease", "2s")
-    set_threshold(net, math.nextafter(1, 0))
-    net.start().load("site-1", [f"trained-{number}" for number in range(200)])
+    net = federation(1, "--lease", "2s").start()
+    net.load("site-1", [f"trained-{number}" for number in range(200)])
     net.settle()
     return net
 
@@ -138,32 +129,6 @@ def test_a_card_has_the_risk_of_the_same_chart_sent_as_hours(net):
     assert f"{expected['risk']:.1%}" in card["summary"]
     assert expected["model_version"] in card["detail"]
     assert expected["drivers"][0]["measurement"] in card["detail"]
-
-
-def test_a_card_alerts_from_the_hospitals_threshold_on(net: Federation) -> None:
-    risk = net.persist("site-1", "/v1/predict", json={"hours": SAME_CHART})["risk"]
-    assert risk > 0.03
-    doubtful = [*CHART, observation("09:00", measured(["8478-0"], -5, "mm[Hg]"))]
-    for threshold, indicators in [
-        (None, ["warning", "warning"]),
-        (risk, ["critical", "critical"]),
-        (math.nextafter(risk, 1), ["info", "warning"]),
-    ]:
-        net.kill("site-1")
-        set_threshold(net, threshold)
-        net.start("site-1").settle()
-        in_force = threshold or 0.03
-        assert net.persist("site-1", "/v1/status")["alert_threshold"] == in_force
-        for chart, indicator in zip([CHART, doubtful], indicators, strict=True):
-            card = eventually(lambda: "extension" in (shown := view(net, chart)) and shown)
-            assert card["indicator"] == indicator
-            assert ("alert threshold" in card["summary"]) == (risk >= in_force)
-            assert card["extension"]["tamsin.prediction"]["alert_threshold"] == in_force
-
-    net.kill("site-1")
-    set_threshold(net, 5)
-    refused = subprocess.run([TAMSIN, "run", net.folder / "site-1"], capture_output=True, check=False)
-    assert b"write 5% as 0.05" in refused.stderr
 
 
 def test_a_refusal_is_a_card_that_says_why(net):

@@ -42,7 +42,6 @@ pub fn predict(
         shards_serving: 0,
         shards_total: app.site.shards_last_served().into(),
         drivers: drivers(standby.model()),
-        alert_threshold: None,
         warnings: vec![warning()],
     })
 }

@@ -70,8 +70,6 @@ pub(crate) struct Outcome {
     pub label: bool,
     /// The utility of an alert in this hour, less that of silence.
     pub alert_gain: f64,
-    /// How many hours lie between the stay's previous record and this one, if there is one.
-    pub hours_since_previous: Option<u32>,
 }
 
 pub(crate) struct Group {
@@ -98,15 +96,9 @@ impl Cohort {
             let (system, value) = stay.patient.split();
             self.patients.push((system_of(system), value.into()));
             let onset = utility::onset(&stay.rows);
-            let mut previous_hour = None;
-            self.outcomes.extend(stay.rows.iter().map(|row| {
-                Outcome {
-                    label: row.label == Some(true),
-                    alert_gain: utility::alert_gain(row.hour, onset),
-                    hours_since_previous: previous_hour
-                        .replace(row.hour)
-                        .map(|previous| row.hour - previous),
-                }
+            self.outcomes.extend(stay.rows.iter().map(|row| Outcome {
+                label: row.label == Some(true),
+                alert_gain: utility::alert_gain(row.hour, onset),
             }));
             self.admitted_to.push(self.hospitals.len());
             self.stays.push(stay);
@@ -151,12 +143,8 @@ impl Cohort {
             groups.push(self.group("age", name, |stay| ages[stay] == name));
         }
         groups.retain(|group| group.patients > 0);
-        groups.insert(0, self.everyone());
+        groups.insert(0, self.group("all", "everyone", |_| true));
         groups
-    }
-
-    pub(crate) fn everyone(&self) -> Group {
-        self.group("all", "everyone", |_| true)
     }
 
     /// Each stay's class by the first value that it has of `measurement`.

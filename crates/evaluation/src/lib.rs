@@ -11,7 +11,6 @@ mod pooled;
 mod report;
 #[cfg(test)]
 mod tests;
-mod threshold;
 mod utility;
 mod weights;
 
@@ -28,7 +27,6 @@ pub use self::curves::Curves;
 pub use self::measures::Measure;
 use self::measures::{Ranking, Values};
 pub use self::pooled::{train_pooled, train_whole};
-pub use self::threshold::{Suggestion, suggest_threshold};
 pub use self::weights::{Weighing, WeightFindings, weigh};
 
 /// How to judge.
@@ -78,9 +76,6 @@ pub struct Evaluation {
     /// The last model at several weights of its members, if the caller has added that.
     #[serde(flatten)]
     pub weighing: Option<Weighing>,
-    /// The alert threshold to use, if the caller has added that.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub suggestion: Option<Suggestion>,
 }
 
 /// The findings on some of the patients.
@@ -146,7 +141,6 @@ pub fn evaluate(
             .collect(),
         curves: models.iter().map(curves).collect(),
         weighing: None,
-        suggestion: None,
     }
 }
 

@@ -27,13 +27,11 @@ pub enum Measure {
     Sensitivity,
     /// The share of alerts that are in positive hours.
     Precision,
-    /// How often a stay's risk rises to the threshold or begins there, in 24 hours of care.
-    AlertsPerBedDay,
 }
 
 impl Measure {
     /// In the order of the report.
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 8] = [
         Self::Auroc,
         Self::Auprc,
         Self::PredictedOverObserved,
@@ -42,7 +40,6 @@ impl Measure {
         Self::AlertRate,
         Self::Sensitivity,
         Self::Precision,
-        Self::AlertsPerBedDay,
     ];
 
     /// Its name for people.
@@ -56,7 +53,6 @@ impl Measure {
             Self::AlertRate => "Alert rate",
             Self::Sensitivity => "Sensitivity",
             Self::Precision => "Precision",
-            Self::AlertsPerBedDay => "Alerts per bed-day",
         }
     }
 }
@@ -66,8 +62,6 @@ pub(crate) type Values = BTreeMap<Measure, f64>;
 pub(crate) struct Hour {
     pub risk: f64,
     pub outcome: Outcome,
-    /// The risk at the same stay's previous record, and minus infinity at its first.
-    previous_risk: f64,
     patient: u32,
 }
 
@@ -84,10 +78,6 @@ impl Ranking {
         let hour = |&(record, patient): &(usize, u32)| Hour {
             risk: risks[record],
             outcome: cohort.outcomes[record],
-            previous_risk: match cohort.outcomes[record].hours_since_previous {
-                Some(_) => risks[record - 1],
-                None => f64::NEG_INFINITY,
-            },
             patient,
         };
         let mut hours: Vec<Hour> = group.records.iter().map(hour).collect();
@@ -101,13 +91,10 @@ impl Ranking {
             .iter()
             .map(|hour| (hour, f64::from(patient_weights[hour.patient as usize])));
         let (mut all, mut alerts) = (Sums::default(), Sums::default());
-        let (mut crossings, mut bed_hours) = (0.0, 0.0);
         for (hour, weight) in weighted.clone() {
             all.add(hour, weight);
-            bed_hours += weight * f64::from(hour.outcome.hours_since_previous.unwrap_or(1));
             if hour.risk >= threshold {
                 alerts = all;
-                crossings += weight * f64::from(hour.previous_risk < threshold);
             }
         }
         let areas = metrics::areas_under(metrics::curve(
@@ -123,7 +110,6 @@ impl Ranking {
             Measure::AlertRate => ratio(alerts.hours, all.hours),
             Measure::Sensitivity => ratio(alerts.positive, all.positive),
             Measure::Precision => ratio(alerts.positive, alerts.hours),
-            Measure::AlertsPerBedDay => ratio(24.0 * crossings, bed_hours),
         };
         Measure::ALL
             .into_iter()

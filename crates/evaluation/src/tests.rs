@@ -199,39 +199,3 @@ fn members_get_a_weight_only_if_they_clearly_beat_the_base() {
     assert!(lucky.weights[5].gain_over_base.unwrap().value > 0.0);
     assert_eq!(lucky.suggested_weight, 0.0);
 }
-
-#[test]
-fn an_alert_is_a_rise_to_the_threshold_and_hours_without_a_record_are_spent_in_bed() {
-    let (mut first, second) = (stay(0, [false; 5]), stay(1, [false; 2]));
-    first.rows[4].hour = 45;
-    let risks = vec![0.1, 0.5, 0.9, 0.4, 0.6, 0.7, 0.7];
-    let evaluation = judged(vec![first, second], &[risks]);
-    assert_eq!(overall(&evaluation, Measure::AlertsPerBedDay).value, 1.5);
-}
-
-#[test]
-fn the_suggested_threshold_is_the_most_useful_and_needs_enough_septic_patients() {
-    // Each kind is a number of stays of one hour, their label and their risk.
-    let suggest = |kinds: &[(usize, bool, f64)]| {
-        let each = |&(count, label, risk)| std::iter::repeat_n((label, risk), count);
-        let (labels, risks): (Vec<bool>, Vec<f64>) = kinds.iter().flat_map(each).unzip();
-        let stays = (0..).zip(labels).map(|(at, label)| stay(at, [label]));
-        let mut cohort = Cohort::default();
-        cohort.add("north".into(), stays.collect(), |_| "shared".into());
-        let name = "model".into();
-        suggest_threshold(&cohort, &Scored { name, risks }, 40).to_string()
-    };
-    // A true alert earns as much as 20 false ones cost, so the last five septic hours are too dear.
-    let suggestion = suggest(&[
-        (10, true, 0.3),
-        (85, false, 0.1),
-        (5, true, 0.0427),
-        (895, false, 0.02),
-        (5, true, 0.01),
-    ]);
-    for part in ["alert_threshold = 0.042\n", "75.0%", "2.40 alerts"] {
-        assert!(suggestion.contains(part), "{suggestion}");
-    }
-    assert!(suggest(&[(19, true, 0.3), (99, false, 0.1)]).contains("at least 20 septic"));
-    assert!(suggest(&[(20, true, 0.1), (999, false, 0.3)]).contains("never alerting"));
-}

@@ -20,8 +20,6 @@ use crate::{Error, PseudonymKey, Terms, Trust, files, keys, mounts, owner, tls};
 
 /// Training shares the machine with predictions, so by default it takes only this many cores.
 const DEFAULT_MAX_THREADS: usize = 4;
-/// The threshold at which docs/model-card.md judges the default learner.
-const DEFAULT_ALERT_THRESHOLD: f64 = 0.03;
 
 /// What a folder says its node is.
 #[allow(clippy::large_enum_variant, reason = "a process reads one")]
@@ -137,8 +135,6 @@ pub struct SiteConfig {
     pub lease: Duration,
     /// It refuses predictions when a smaller share of the base, or of the members, is serving.
     pub min_serving_share: Option<f64>,
-    /// The [alert threshold](Self::alert_threshold), if the hospital has chosen one.
-    pub chosen_alert_threshold: Option<f64>,
     /// Up to this width, it looks for records that earlier releases stored under an id that was filled
     /// with spaces. With 0 it looks for no spelling of an id but the one that it is given.
     pub padded_id_width: u8,
@@ -197,12 +193,6 @@ impl SiteConfig {
         Ok(read_site_settings(&self.folder, &self.trust)?
             .training
             .layout)
-    }
-
-    /// The risk at and above which the hospital alerts.
-    pub fn alert_threshold(&self) -> f64 {
-        self.chosen_alert_threshold
-            .unwrap_or(DEFAULT_ALERT_THRESHOLD)
     }
 
     /// The PEM file of the authority that this site's clients trust.
@@ -265,7 +255,6 @@ impl SiteConfig {
             unique_encounter_ids: settings.unique_encounter_ids,
             lease: settings.lease,
             min_serving_share: settings.min_serving_share,
-            chosen_alert_threshold: settings.alert_threshold,
             padded_id_width: settings.padded_id_width,
             rewritten_ids: settings.rewritten_ids,
             contribute: settings.contribute.unwrap_or(true),

@@ -113,7 +113,6 @@ pub struct Site {
     // strong, slow model is then refused for most of an ordinary day. Set it to 0 to answer all the same.
     // See journal/decisions/what-members-are-worth.md.
     pub min_serving_share: Option<f64>,
-    pub alert_threshold: Option<f64>,
     #[serde(default = "default_padded_id_width")]
     pub padded_id_width: u8,
     #[serde(default = "default_rewritten_ids")]
@@ -285,11 +284,6 @@ impl Site {
             self.min_serving_share
                 .is_none_or(|share| (0.0..=1.0).contains(&share)),
             "min_serving_share must be from 0 to 1",
-        )?;
-        require(
-            self.alert_threshold
-                .is_none_or(|risk| 0.0 < risk && risk < 1.0),
-            "alert_threshold must be above 0 and below 1; write 5% as 0.05",
         )?;
         if let Some(oidc) = &self.oidc {
             check_duration("session_lifetime", oidc.session_lifetime, SESSION_LIFETIMES)?;

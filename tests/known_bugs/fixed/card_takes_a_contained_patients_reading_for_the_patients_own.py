@@ -38,9 +38,7 @@ def card(c, observations, **of_encounter):
     }
     call = {"hook": "patient-view", "context": {"patientId": "p", "encounterId": "e"}, "prefetch": prefetch}
     [shown] = c.ask("site-1", "/cds-services/sepsis-risk", call)["cards"]
-    prediction = shown.get("extension", {}).get("tamsin.prediction", {})
-    # A high risk alone also raises the indicator.
-    return prediction.get("risk"), shown["indicator"] != "info" and (not prediction or "warnings" in prediction)
+    return shown.get("extension", {}).get("tamsin.prediction", {}).get("risk"), shown["indicator"] != "info"
 
 
 def check() -> str:

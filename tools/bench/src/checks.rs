@@ -203,7 +203,6 @@ mod tests {
                 shards_serving: 1,
                 shards_total: 1,
                 drivers: None,
-                alert_threshold: None,
                 warnings: Vec::new(),
             };
             Sample {

@@ -12,7 +12,6 @@ use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::{Value, json};
 use tamsin_client::shapes::{Prediction, STANDBY_WARNING, Warning};
 use tamsin_fhir::{ChartedStay, Prefetched, Resource};
-use tamsin_node::SiteConfig;
 use tamsin_records::Doubt;
 use utoipa::ToSchema;
 
@@ -22,7 +21,6 @@ use crate::extract::Object;
 use crate::problem::{Refusal, Result};
 
 const DRIVERS_SHOWN: usize = 5;
-const ALERT: &str = ", at or above the alert threshold";
 
 /// List the CDS Hooks services
 #[utoipa::path(
@@ -128,8 +126,7 @@ struct Card {
     summary: String,
     /// Markdown.
     detail: String,
-    /// `critical` if the risk has reached a threshold that the hospital has set. Otherwise `warning`
-    /// if it has reached the default threshold, has warnings or is not available, and else `info`.
+    /// `warning` if there is no risk or the risk has warnings, and otherwise `info`.
     indicator: &'static str,
     #[schema(value_type = Object)]
     source: Value,
@@ -172,10 +169,10 @@ pub async fn sepsis_risk(
         observations: prefetch.observations.ok_or(missing)?,
     };
     let outcome = match ChartedStay::read(&app.mapping, prefetched) {
-        Ok(mut stay) => match assess(app.clone(), std::mem::take(&mut stay.rows), true).await {
+        Ok(mut stay) => match assess(app, std::mem::take(&mut stay.rows), true).await {
             Ok(mut prediction) => {
                 prediction.warnings.extend(warnings_of(&stay));
-                Ok(risk_card(&prediction, &stay, app.site.config()))
+                Ok(risk_card(&prediction, &stay))
             }
             Err(refusal) => Err(refusal.to_string()),
         },
@@ -212,7 +209,7 @@ fn warnings_of(stay: &ChartedStay) -> impl Iterator<Item = Warning> {
         }))
 }
 
-fn risk_card(prediction: &Prediction, stay: &ChartedStay, config: &SiteConfig) -> Card {
+fn risk_card(prediction: &Prediction, stay: &ChartedStay) -> Card {
     let mut detail = String::new();
     for warning in &prediction.warnings {
         _ = writeln!(detail, "**Warning:** {}\n", warning.detail);
@@ -237,29 +234,25 @@ fn risk_card(prediction: &Prediction, stay: &ChartedStay, config: &SiteConfig) -
     }
     _ = write!(
         detail,
-        "\nThe alert threshold is {:.1}%. Model version `{}`. Not a validated medical device.",
-        100.0 * config.alert_threshold(),
+        "\nModel version `{}`. Not a validated medical device.",
         prediction.model_version
     );
-    let is_standby = |warning: &Warning| warning.code == STANDBY_WARNING;
-    let caveat = match &prediction.warnings[..] {
-        [] => "",
-        warnings if warnings.iter().any(is_standby) => {
-            " (from the standby model: see the warnings)"
-        }
-        _ => " (doubtful: see the warnings)",
-    };
-    // Many EHRs interrupt their user for a critical card, so only the hospital's own choice of a
-    // threshold can lead to one.
-    let (indicator, verdict) = match prediction.is_alert() {
-        Some(true) if config.chosen_alert_threshold.is_some() => ("critical", ALERT),
-        Some(true) => ("warning", ALERT),
-        _ if prediction.warnings.is_empty() => ("info", ""),
-        _ => ("warning", ""),
+    // A high risk alone is no `warning`: where to alert is each hospital's clinical decision, which
+    // it can make on the number in the extension.
+    let (indicator, caveat) = if prediction.warnings.is_empty() {
+        ("info", "")
+    } else if prediction
+        .warnings
+        .iter()
+        .any(|warning| warning.code == STANDBY_WARNING)
+    {
+        ("warning", " (from the standby model: see the warnings)")
+    } else {
+        ("warning", " (doubtful: see the warnings)")
     };
     Card {
         summary: format!(
-            "Sepsis risk {:.1}% within six hours{verdict}{caveat}",
+            "Sepsis risk {:.1}% within six hours{caveat}",
             100.0 * prediction.risk
         ),
         detail,

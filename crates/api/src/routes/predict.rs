@@ -59,7 +59,6 @@ pub async fn assess(app: App, mut stay: Vec<Row>, explain: bool) -> Result<Predi
             .or_else(|refusal| standby::predict(&app, &stay, drivers).ok_or(refusal))?;
         let of_stay = warnings::of_stay(&stay, &doubts, &app.columns);
         prediction.warnings.splice(..0, of_stay);
-        prediction.alert_threshold = explain.then(|| app.site.config().alert_threshold());
         Ok(prediction)
     };
     if long {
@@ -91,7 +90,6 @@ fn ask_federation(
         shards_serving: extent.shards_serving.into(),
         shards_total: extent.shards_total.into(),
         drivers,
-        alert_threshold: None,
         warnings: partial
             .into_iter()
             .chain(warnings::of_no_sepsis(extent))

@@ -153,7 +153,6 @@ async fn status_of(app: &App) -> Result<Status> {
         checkpoint_bytes: engine.checkpoint_bytes,
         hubs_voting: status.hubs_voting,
         lease_ms: status.lease_ms,
-        alert_threshold: Some(app.site.config().alert_threshold()),
         leader: status.leader.map(|hub| format!("hub-{hub}")),
         refusal: status.refusal.map(|refusal| refusal.to_string()),
         trouble,

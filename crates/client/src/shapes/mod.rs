@@ -122,19 +122,9 @@ pub struct Prediction {
     /// What moved the risk, largest first. Only with `?explain=true`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub drivers: Option<Vec<Driver>>,
-    /// The risk at and above which this hospital alerts. Only with `?explain=true`.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub alert_threshold: Option<f64>,
     /// Why the risk is doubtful. Absent if nothing is known against it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub warnings: Vec<Warning>,
-}
-
-impl Prediction {
-    /// Whether the risk has reached the hospital's threshold, if the reply names that threshold.
-    pub fn is_alert(&self) -> Option<bool> {
-        self.alert_threshold.map(|threshold| self.risk >= threshold)
-    }
 }
 
 /// The most rows that one warning lists.
@@ -636,9 +626,6 @@ pub struct Status {
     /// How long the site may serve without hearing from a hub.
     #[serde(default)]
     pub lease_ms: u64,
-    /// The risk at and above which this hospital alerts. A site of an earlier release has none.
-    #[serde(default)]
-    pub alert_threshold: Option<f64>,
     /// The hub that this site is in session with, if any.
     pub leader: Option<String>,
     /// Why the federation's model does not answer, if it does not.

@@ -34,10 +34,6 @@ impl Evaluation {
                 h2 { "Overall" }
                 (overall(everyone))
                 (self.plots())
-                @if let Some(suggestion) = &self.suggestion {
-                    h2 { "The alert threshold" }
-                    pre { (suggestion.to_string()) }
-                }
                 @if let Some(weighing) = &self.weighing {
                     h2 { "The members' weight" }
                     pre { (weighing.to_string()) }
@@ -226,9 +222,6 @@ impl fmt::Display for Evaluation {
         }
         if let Some(weighing) = &self.weighing {
             write!(f, "\n\n{weighing}")?;
-        }
-        if let Some(suggestion) = &self.suggestion {
-            write!(f, "\n\n{suggestion}")?;
         }
         Ok(())
     }

@@ -40,10 +40,6 @@ lease = "{lease}"
 # of AUROC. Set it to 0 to answer whatever they are worth.
 # min_serving_share = 0.9
 
-# The risk at and above which this hospital alerts. `tamsin evaluate` suggests one. Until you set it, it
-# is 0.03, and the CDS Hooks card of such a risk is a "warning" and not "critical".
-# alert_threshold = 0.05
-
 # Earlier releases stored ids with outer spaces. Up to this width, each id is also looked for in such
 # spellings, which makes long lists slower. Use 0 only if no hospital ever loaded such an id.
 padded_id_width = {padded_id_width}

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use tamsin_client::shapes::{Network, Presence, STANDBY_WARNING, Shards};
 use tamsin_client::{Client, retry};
-use tamsin_evaluation::{Scored, Settings, evaluate, suggest_threshold, train_pooled, train_whole};
+use tamsin_evaluation::{Scored, Settings, evaluate, train_pooled, train_whole};
 use tamsin_learn::{Learner, Members, Model};
 use tamsin_node::SiteConfig;
 use tamsin_proof::audit::{Challenge, Statement};
@@ -26,7 +26,7 @@ pub const STAYS_A_REQUEST: usize = 200;
 ///
 /// Reports AUROC, AUPRC, calibration, and the 2019 PhysioNet challenge's utility and the alert rate
 /// at a threshold, with intervals from resampling patients. The HTML and the JSON also have them by
-/// hospital, sex and age. It ends by suggesting an `alert_threshold` for site.toml.
+/// hospital, sex and age.
 #[derive(clap::Args)]
 #[command(
     after_help = "Example:\n  tamsin evaluate net records/held-out.parquet --retrain --html report.html"
@@ -40,9 +40,9 @@ pub struct Args {
     /// after a site, such as `site-3.parquet`, are scored by that site.
     #[arg(required = true)]
     held_out: Vec<PathBuf>,
-    /// The risk at which an hour raises an alert [default: the site's `alert_threshold`]
-    #[arg(long)]
-    threshold: Option<f64>,
+    /// The risk at which an hour raises an alert
+    #[arg(long, default_value_t = 0.03)]
+    threshold: f64,
     /// How many times to resample the patients
     #[arg(long, value_name = "N", default_value_t = 400, value_parser = clap::value_parser!(u32).range(40..=100_000))]
     resamples: u32,
@@ -73,17 +73,11 @@ pub async fn run(args: Args) -> Result<()> {
         ..
     } = args;
     ensure!(
-        threshold.is_none_or(|risk| (0.0..=1.0).contains(&risk)),
+        (0.0..=1.0).contains(&threshold),
         "the threshold is a risk, from 0 to 1"
     );
     let (sites, site) = (target.sites()?, target.any_site().await?);
     let usual = retry(PATIENCE, || site.with_further_columns()).await?;
-    let threshold = match threshold {
-        Some(threshold) => threshold,
-        None => (retry(PATIENCE, || usual.status()).await?.alert_threshold).context(
-            "this site runs an earlier release, which has no threshold; pass --threshold",
-        )?,
-    };
     let cohort = read_cohort(&usual, &sites, &args.held_out).await?;
     let mut scorers = Vec::new();
     for (name, stays) in cohort.hospitals() {
@@ -115,7 +109,7 @@ pub async fn run(args: Args) -> Result<()> {
         });
     }
 
-    let mut evaluation = evaluate(
+    let evaluation = evaluate(
         &cohort,
         version.to_string(),
         &models,
@@ -124,7 +118,6 @@ pub async fn run(args: Args) -> Result<()> {
             resamples,
         },
     );
-    evaluation.suggestion = Some(suggest_threshold(&cohort, &models[0], resamples));
     if args.json {
         println!("{}", serde_json::to_string(&evaluation)?);
     } else {
