@@ -1,5 +1,5 @@
-//! The checks before any guarded route: a valid access token, session or EHR's JWT, the right role,
-//! a place in the lane.
+//! The checks before any guarded route: a valid access token or session, the right role, a place in
+//! the lane.
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -17,7 +17,6 @@ use tamsin_office::Office;
 use tamsin_protocol::ErasureStatus;
 
 use crate::app::App;
-use crate::cds_clients::{Jwt, SERVICE_ROUTE};
 use crate::lane::{Lane, Room};
 use crate::problem::{Refusal, Result};
 use crate::{pace, pools};
@@ -28,8 +27,6 @@ pub struct Pass {
     pub caller: Arc<Caller>,
     pub lane: Arc<Lane>,
     pub room: Room,
-    /// Whether an EHR's JWT admitted it. That is good for one whole call, and cannot be revoked.
-    is_signed: bool,
     app: App,
 }
 
@@ -37,9 +34,6 @@ impl Pass {
     /// Checks the caller again. A body may arrive any time after its head, and then wait for room, so
     /// the right that counts is the one that its sender has when that is over.
     pub fn confirm(&self, headers: &HeaderMap) -> Result<()> {
-        if self.is_signed {
-            return Ok(());
-        }
         let caller = identify(&self.app, headers)?;
         match self.lane.is_open_to(&caller) {
             true => require_allowance(&self.app, &self.lane, &caller),
@@ -99,27 +93,14 @@ async fn attend(
     next: Next,
 ) -> Response {
     let start = Instant::now();
-    let response = admit(&app, lane, &route, request, next)
-        .await
-        .into_response();
+    let response = admit(&app, lane, request, next).await.into_response();
     note_refusal(&app.office, &route, &response);
     app.requests.count(&route, &response, start);
     response
 }
 
-async fn admit(
-    app: &App,
-    lane: Arc<Lane>,
-    route: &MatchedPath,
-    mut request: Request,
-    next: Next,
-) -> Result<Response> {
-    let jwt = jwt_of(route, request.headers()).transpose()?;
-    let caller = match &jwt {
-        // Boxed, so that the requests of all other routes do not carry this future's state.
-        Some(jwt) => Box::pin(app.cds_clients.identify(jwt)).await?,
-        None => identify(app, request.headers())?,
-    };
+async fn admit(app: &App, lane: Arc<Lane>, mut request: Request, next: Next) -> Result<Response> {
+    let caller = identify(app, request.headers())?;
     let name = Extension(caller.clone());
     if !lane.is_open_to(&caller) {
         return Ok((name, Refusal::Forbidden(lane.role_names())).into_response());
@@ -130,15 +111,10 @@ async fn admit(
         connection.vouch();
     }
     let room = lane.enter().await?;
-    // Only now, so that a call that found its lane full can be repeated.
-    if let Some(jwt) = &jwt {
-        app.cds_clients.spend(jwt)?;
-    }
     request.extensions_mut().insert(Pass {
         caller,
         lane: lane.clone(),
         room: room.clone(),
-        is_signed: jwt.is_some(),
         app: app.clone(),
     });
     let _attendance = Attendance(room.clone());
@@ -173,13 +149,7 @@ fn identify(app: &App, headers: &HeaderMap) -> Result<Arc<Caller>> {
     }
 }
 
-fn jwt_of(route: &MatchedPath, headers: &HeaderMap) -> Option<Result<Jwt>> {
-    let token = (route.as_str() == SERVICE_ROUTE).then(|| bearer(headers))??;
-    Jwt::is_meant(token).then(|| Jwt::parse(token))
-}
-
-/// The token in a request's `Authorization` header.
-pub fn bearer(headers: &HeaderMap) -> Option<&str> {
+fn bearer(headers: &HeaderMap) -> Option<&str> {
     let (scheme, token) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
     scheme
         .eq_ignore_ascii_case("bearer")

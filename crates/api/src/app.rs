@@ -14,7 +14,6 @@ use tamsin_records::Columns;
 use tamsin_site::Site;
 use tokio::sync::{Mutex, Notify, RwLock, watch};
 
-use crate::cds_clients::CdsClients;
 use crate::deposits::Deposits;
 use crate::drift::Drift;
 use crate::fetches::Fetches;
@@ -45,7 +44,6 @@ pub struct AppState {
     pub mapping: Mapping,
     /// Absent if the site has no identity provider.
     pub sign_in: Option<Arc<SignIn>>,
-    pub cds_clients: CdsClients,
     pub requests: Requests,
     pub drift: Drift,
     /// How many requests the standby model has answered since the process began.

@@ -24,9 +24,6 @@ pub enum Error {
     /// Its `[oidc]` settings are wrong.
     #[error("cannot use the identity provider: {0}")]
     Oidc(String),
-    /// One of its `[[cds_clients]]` is wrong.
-    #[error("cannot use one of the [[cds_clients]]: {0}")]
-    CdsClient(String),
     /// Its `[webhook]` settings are wrong.
     #[error("cannot use the webhook: {0}")]
     Webhook(String),

@@ -8,7 +8,6 @@ mod admission;
 mod app;
 mod askers;
 mod authors;
-mod cds_clients;
 mod console;
 mod contract;
 mod deposits;
@@ -91,7 +90,6 @@ pub async fn serve(listener: TcpListener, site: Site) -> Result<(), Error> {
         (config.oidc.as_ref()).map(|settings| SignIn::new(config, settings, office.clone()));
     let app = Arc::new(AppState {
         sign_in: sign_in.transpose()?.map(Arc::new),
-        cds_clients: cds_clients::CdsClients::new(config)?,
         deposits: deposits::Deposits::new(site.clone(), office.clone()),
         office,
         waiting_links: Default::default(),

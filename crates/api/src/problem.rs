@@ -23,8 +23,6 @@ pub enum Refusal {
     Unauthenticated,
     #[error("the token {name} expired at {}; `tamsin token` makes a new one", humantime::format_rfc3339_seconds(*.at))]
     Expired { name: String, at: SystemTime },
-    #[error("the JWT is refused: {0}")]
-    Jwt(String),
     #[error("the session has ended; sign in again")]
     SignedOut,
     #[error("a session works only from the console's own pages")]
@@ -126,7 +124,7 @@ impl Refusal {
             Self::Malformed(_) | Self::Records(Records::Json { .. }) => {
                 (StatusCode::BAD_REQUEST, "malformed")
             }
-            Self::Unauthenticated | Self::Jwt(_) => (StatusCode::UNAUTHORIZED, "unauthenticated"),
+            Self::Unauthenticated => (StatusCode::UNAUTHORIZED, "unauthenticated"),
             Self::Expired { .. } => (StatusCode::UNAUTHORIZED, "expired"),
             Self::SignedOut => (StatusCode::UNAUTHORIZED, "signed-out"),
             Self::CrossSite => (StatusCode::FORBIDDEN, "cross-site"),

@@ -15,7 +15,7 @@ use tamsin_protocol::{Keep, Layout, ModelSpec, ReceiptKey, SiteId, TrainingPlan}
 use crate::access::Gate;
 use crate::checksums::Checksums;
 use crate::error::require_match;
-use crate::settings::{self, Approval, CdsClient, Oidc, Webhook};
+use crate::settings::{self, Approval, Oidc, Webhook};
 use crate::{Error, PseudonymKey, Terms, Trust, files, keys, mounts, owner, tls};
 
 /// Training shares the machine with predictions, so by default it takes only this many cores.
@@ -158,8 +158,6 @@ pub struct SiteConfig {
     pub access: Arc<Gate>,
     /// Where people sign in to its console, if not only with access tokens.
     pub oidc: Option<Oidc>,
-    /// The EHRs whose signed CDS Hooks calls it takes.
-    pub cds_clients: Vec<CdsClient>,
     /// Where it reports erasures, if anywhere.
     pub webhook: Option<Webhook>,
     /// When an erasure needs a second person, if ever.
@@ -271,7 +269,6 @@ impl SiteConfig {
             signing_key,
             hubs: settings.hubs,
             oidc: settings.oidc,
-            cds_clients: settings.cds_clients,
             webhook: settings.webhook,
             approval: settings.approval,
             folder,

@@ -73,22 +73,6 @@ pub struct Webhook {
     pub at_risk_after: Duration,
 }
 
-/// An EHR that signs its own CDS Hooks calls. Paths are relative to the site's folder.
-#[derive(Clone, Debug, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct CdsClient {
-    /// The EHR, exactly as the `iss` of its JWTs names it.
-    pub issuer: String,
-    /// The URL or the file of its public keys, as a JWK Set.
-    pub keys: String,
-    /// The PEM file of the authorities that may certify that URL; by default the system's.
-    pub ca: Option<PathBuf>,
-    /// The `tenant` that its JWTs must name, if several hospitals share the issuer.
-    pub tenant: Option<String>,
-    /// Where it finds this site, if not where `[https]` says.
-    pub site_url: Option<String>,
-}
-
 /// How much one person may erase at a site before a second must approve.
 #[derive(Clone, Copy, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -155,11 +139,6 @@ pub struct Site {
     // must first be registered with a provider. Turn it on wherever people use the console. See
     // journal/decisions/signing-in.md.
     pub oidc: Option<Oidc>,
-    // Empty by default. An EHR that is listed needs no token of the site's, which many cannot send;
-    // that gain was not measured. It is empty because only the operator can say which EHR to trust.
-    // List yours if it signs its CDS Hooks calls. See journal/decisions/an-ehr-signs-its-calls.md.
-    #[serde(default)]
-    pub cds_clients: Vec<CdsClient>,
 }
 
 #[derive(Deserialize)]

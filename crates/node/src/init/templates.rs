@@ -85,11 +85,6 @@ rewritten_ids = {rewritten_ids}
 # roles = {{ privacy-office = ["erase"], internal-audit = ["audit"] }}
 # session_lifetime = "8h"
 
-# Takes the CDS Hooks calls that this EHR signs. `keys` is the URL or the file of its JWK Set.
-# [[cds_clients]]
-# issuer = "https://ehr.hospital.example"
-# keys = "https://ehr.hospital.example/jwks.json"
-
 # Reports each erasure when it completes, and when it is at risk of running late.
 # [webhook]
 # url = "https://privacy.hospital.example/tamsin"
