@@ -224,16 +224,3 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "Too few of the ledger's keepers are saving, so no request or load is acknowledged."}
-
-  - name: a certificate comes within 14 days of its end, and is then renewed
-    interval: 1m
-    input_series:
-      - {series: 'tamsin_tls_expiry_timestamp_seconds{instance="a",purpose="https"}', values: 1209660x2 7776000}
-    alert_rule_test:
-      - {alertname: TamsinTlsExpiring, eval_time: 1m, exp_alerts: []}
-      - alertname: TamsinTlsExpiring
-        eval_time: 2m
-        exp_alerts:
-          - exp_labels: {severity: warning, instance: a, purpose: https}
-            exp_annotations: {summary: "The https certificate of a has less than 14 days left."}
-      - {alertname: TamsinTlsExpiring, eval_time: 3m, exp_alerts: []}

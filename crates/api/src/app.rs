@@ -15,7 +15,6 @@ use tamsin_site::Site;
 use tokio::sync::{Mutex, Notify, RwLock, watch};
 
 use crate::deposits::Deposits;
-use crate::drift::Drift;
 use crate::fetches::Fetches;
 use crate::metrics::Requests;
 use crate::sign_in::SignIn;
@@ -45,7 +44,6 @@ pub struct AppState {
     /// Absent if the site has no identity provider.
     pub sign_in: Option<Arc<SignIn>>,
     pub requests: Requests,
-    pub drift: Drift,
     /// How many requests the standby model has answered since the process began.
     pub standby_answers: AtomicU64,
     /// Why the receiver of the webhook does not take what is due.

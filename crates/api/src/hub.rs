@@ -18,14 +18,12 @@ type Watched = State<Arc<(Hub, HubConfig)>>;
 
 /// Serves `/healthz`, `/readyz` and `/metrics` for a hub.
 pub async fn serve_hub(listener: TcpListener, hub: Hub, config: &HubConfig) -> ! {
-    // The hub reads that certificate only when it starts, so a newer file must not end the alert.
-    let etcd_expiry = config.etcd_certificate_expires_at();
     let router = Router::new()
         .route("/healthz", get(routes::status::health))
         .route("/readyz", get(readiness))
-        .route("/metrics", get(move |watched| scrape(watched, etcd_expiry)))
+        .route("/metrics", get(scrape))
         .with_state(Arc::new((hub, config.clone())));
-    server::serve(listener, &config.tls.config, router).await
+    server::serve(listener, &config.tls, router).await
 }
 
 /// A hub is ready when it could lead: it has read the whole ledger, and votes in a quorum.
@@ -53,7 +51,7 @@ async fn readiness(State(watched): Watched) -> Result<&'static str> {
     }
 }
 
-async fn scrape(State(watched): Watched, etcd_expiry: Option<SystemTime>) -> Result<Scrape> {
+async fn scrape(State(watched): Watched) -> Result<Scrape> {
     let (hub, config) = &*watched;
     let health = health_of(hub)?;
     let mut scrape = Scrape::new(
@@ -61,7 +59,6 @@ async fn scrape(State(watched): Watched, etcd_expiry: Option<SystemTime>) -> Res
         config.trust.hubs.len(),
         health.hubs_voting,
     );
-    scrape.certificates(config.tls.expires_at(), etcd_expiry);
     scrape.gauge("leading", "Whether this hub leads", health.leading);
     scrape.gauge(
         "halted",

@@ -11,7 +11,6 @@ mod authors;
 mod console;
 mod contract;
 mod deposits;
-mod drift;
 mod error;
 mod extract;
 mod fetches;
@@ -103,7 +102,6 @@ pub async fn serve(listener: TcpListener, site: Site) -> Result<(), Error> {
         columns,
         mapping,
         requests: Default::default(),
-        drift: Default::default(),
         standby_answers: Default::default(),
         webhook_trouble: Default::default(),
     });
@@ -113,8 +111,6 @@ pub async fn serve(listener: TcpListener, site: Site) -> Result<(), Error> {
     }
     tokio::spawn(routes::drafts::watch_links(app.clone()));
     tokio::spawn(standby::keep_trail(app.clone()));
-    let watched = app.clone();
-    tokio::spawn(async move { watched.drift.keep_hours().await });
     tokio::spawn(plausibility::watch(app.clone()));
     tokio::spawn(routes::retention::enforce(app.clone()));
     tokio::spawn(workflows::follower::run(app.clone()));
@@ -139,5 +135,5 @@ pub async fn serve(listener: TcpListener, site: Site) -> Result<(), Error> {
         )
         .merge(console::routes())
         .merge(sign_in::routes(app.sign_in.clone()));
-    server::serve(listener, &config.tls.config, router).await
+    server::serve(listener, &config.tls, router).await
 }

@@ -1,16 +1,16 @@
-//! Prometheus metrics. Labels are statuses, the names of columns and words from the code, so no id
-//! can get into one.
+//! Prometheus metrics. Labels are routes as written in the code and statuses, so no id can get into
+//! one.
 
 use std::path::PathBuf;
 use std::sync::atomic::AtomicU64;
-use std::time::{Instant, SystemTime};
+use std::time::Instant;
 
 use axum::extract::{MatchedPath, Request, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use prometheus_client::encoding::{EncodeLabelSet, text};
-use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::Histogram;
@@ -131,41 +131,7 @@ impl Scrape {
         self.add(name, help, ConstCounter::new(value));
     }
 
-    /// A counter for each of several values of one `label`.
-    pub fn counters(
-        &mut self,
-        name: &str,
-        help: &str,
-        label: &'static str,
-        counts: impl IntoIterator<Item = (String, u64)>,
-    ) {
-        let family = Family::<[(&str, String); 1], Counter>::default();
-        for (value, count) in counts {
-            family.get_or_create(&[(label, value)]).inc_by(count);
-        }
-        self.add(name, help, family);
-    }
-
-    pub(crate) fn certificates(
-        &mut self,
-        https_expiry: SystemTime,
-        etcd_expiry: Option<SystemTime>,
-    ) {
-        let family = Family::<[(&str, &str); 1], Gauge<u64, AtomicU64>>::default();
-        let etcd = etcd_expiry.map(|expiry| ("etcd", expiry));
-        for (purpose, expiry) in etcd.into_iter().chain([("https", https_expiry)]) {
-            let since_epoch = expiry.duration_since(SystemTime::UNIX_EPOCH);
-            let gauge = family.get_or_create(&[("purpose", purpose)]);
-            gauge.set(since_epoch.unwrap_or_default().as_secs());
-        }
-        self.add(
-            "tls_expiry_timestamp_seconds",
-            "When the first TLS certificate that the node cannot renew by itself expires",
-            family,
-        );
-    }
-
-    pub(crate) fn requests(&mut self, requests: &Requests) {
+    pub fn requests(&mut self, requests: &Requests) {
         self.add(
             "http_request_seconds",
             "Time from a request's head to its reply",
@@ -173,7 +139,7 @@ impl Scrape {
         );
     }
 
-    pub(crate) fn keepers(&mut self, keepers: &Keepers) {
+    pub fn keepers(&mut self, keepers: &Keepers) {
         let (named, failing) = (keepers.sites.len() as u64, keepers.failing.len() as u64);
         self.gauge("keepers", "Hospitals that keep copies of the ledger", named);
         self.gauge(
@@ -188,7 +154,7 @@ impl Scrape {
         );
     }
 
-    pub(crate) fn lagging_sites(&mut self, sites: &[SiteId]) {
+    pub fn lagging_sites(&mut self, sites: &[SiteId]) {
         let help = "Hospitals that this hub hears as leader, but that are not keeping up";
         self.gauge("sites_lagging", help, sites.len() as u64);
         let lagging = Family::<[(&str, String); 1], Gauge>::default();
@@ -199,7 +165,7 @@ impl Scrape {
         self.add("site_lagging", help, lagging);
     }
 
-    pub(crate) fn backlog(&mut self, backlog: &Backlog) {
+    pub fn backlog(&mut self, backlog: &Backlog) {
         let oldest_ms = backlog.oldest_accepted_ms.map_or(0, |accepted_ms| {
             backlog.as_of_ms.saturating_sub(accepted_ms)
         });

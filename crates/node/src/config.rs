@@ -5,9 +5,10 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::available_parallelism;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use ed25519_dalek::{SigningKey, VerifyingKey};
+use rustls::ServerConfig;
 use sha2::{Digest as _, Sha256};
 use tamsin_ledger::{Backend, WitnessFile};
 use tamsin_protocol::{Keep, Layout, ModelSpec, ReceiptKey, SiteId, TrainingPlan};
@@ -153,7 +154,7 @@ pub struct SiteConfig {
     /// Where clients find it.
     pub url: String,
     /// For its clients.
-    pub tls: tls::ServerTls,
+    pub tls: Arc<ServerConfig>,
     /// Says who bears an access token.
     pub access: Arc<Gate>,
     /// Where people sign in to its console, if not only with access tokens.
@@ -318,20 +319,10 @@ pub struct HubConfig {
     /// Where it serves metrics and health, over HTTPS.
     pub https_listen: SocketAddr,
     /// For those routes.
-    pub tls: tls::ServerTls,
+    pub tls: Arc<ServerConfig>,
 }
 
 impl HubConfig {
-    /// When the certificate that it shows to etcd expires, if it has one.
-    pub fn etcd_certificate_expires_at(&self) -> Option<SystemTime> {
-        let files = match &self.ledger.backend {
-            Backend::Embedded => return None,
-            Backend::Member(member) => &member.tls,
-            Backend::External(external) => external.tls.as_ref()?,
-        };
-        Some(tls::expiry::of_file(&files.certificate))
-    }
-
     /// Like [`SiteConfig::claim_data`].
     pub fn claim_data(&self) -> Result<(), Error> {
         let folder = self.data_dir.parent().unwrap_or(&self.data_dir);

@@ -1,7 +1,6 @@
 //! The TLS that a node offers its HTTP clients, with a certificate that renews while it runs.
 
 pub(crate) mod authority;
-pub(crate) mod expiry;
 
 use std::fmt;
 use std::path::{Path, PathBuf};
@@ -31,31 +30,11 @@ pub fn provider() -> Arc<CryptoProvider> {
     PROVIDER.clone()
 }
 
-/// The TLS of a node's HTTP server.
-#[derive(Clone)]
-pub struct ServerTls {
-    /// What accepts connections.
-    pub config: Arc<ServerConfig>,
-    certificates: Arc<Renewing>,
-}
-
-impl ServerTls {
-    /// When clients will begin to refuse the node, unless somebody gives it a new certificate.
-    pub fn expires_at(&self) -> SystemTime {
-        let chain = &self.certificates.current().cert;
-        match self.certificates.source {
-            // The node renews the first certificate of the chain by itself.
-            Source::Issuer { .. } => expiry::of_chain(&chain[1..]),
-            Source::Files { .. } => expiry::of_chain(chain),
-        }
-    }
-}
-
 pub(crate) fn server_config(
     folder: &Path,
     node: &str,
     settings: &Https,
-) -> Result<ServerTls, Error> {
+) -> Result<Arc<ServerConfig>, Error> {
     let source = match &settings.own_certificate {
         Some(own) => Source::Files {
             chain: folder.join(&own.chain),
@@ -73,15 +52,11 @@ pub(crate) fn server_config(
         }
     };
     let current = Mutex::new((source.edition(), source.obtain()?));
-    let certificates = Arc::new(Renewing { source, current });
     let config = ServerConfig::builder_with_provider(provider())
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
-        .with_cert_resolver(certificates.clone());
-    Ok(ServerTls {
-        config: Arc::new(config),
-        certificates,
-    })
+        .with_cert_resolver(Arc::new(Renewing { source, current }));
+    Ok(Arc::new(config))
 }
 
 fn read(certificate: &Path, key: &Path) -> Result<Credential, Error> {
@@ -162,12 +137,6 @@ struct Renewing {
 
 impl ResolvesServerCert for Renewing {
     fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
-        Some(self.current())
-    }
-}
-
-impl Renewing {
-    fn current(&self) -> Arc<CertifiedKey> {
         let mut current = self.current.lock().unwrap_or_else(PoisonError::into_inner);
         let edition = self.source.edition();
         if edition != current.0 {
@@ -177,7 +146,7 @@ impl Renewing {
                 Err(error) => tracing::warn!(%error, "keeping the old TLS certificate"),
             }
         }
-        current.1.clone()
+        Some(current.1.clone())
     }
 }
 

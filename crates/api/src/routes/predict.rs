@@ -80,7 +80,6 @@ fn ask_federation(
     let (Vote { risk, abstentions }, drivers) = served.value;
     require_known(&[risk])?;
     let extent = served.extent.without(abstentions)?;
-    app.drift.observe(stay, risk);
     let partial = extent
         .is_partial()
         .then(|| warnings::of_partial_model(extent));

@@ -305,8 +305,6 @@ pub async fn scrape(State(app): State<App>) -> Result<Scrape> {
         "Records fed to the learner",
         status.rows_trained,
     );
-    scrape.certificates(config.tls.expires_at(), None);
-    app.drift.report(&mut scrape, &app.columns);
     scrape.requests(&app.requests);
     Ok(scrape)
 }

@@ -21,7 +21,7 @@ fn handshake(site: &SiteConfig, ca: &str, name: &'static str) -> Result<Vec<u8>,
         .with_no_client_auth();
     let mut client =
         ClientConnection::new(Arc::new(config), ServerName::try_from(name).unwrap())?.into();
-    let mut server = ServerConnection::new(site.tls.config.clone())?.into();
+    let mut server = ServerConnection::new(site.tls.clone())?.into();
     deliver(&mut client, &mut server)?;
     deliver(&mut server, &mut client)?;
     assert!(!client.is_handshaking());
