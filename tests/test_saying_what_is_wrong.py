@@ -1,4 +1,4 @@
-"""What the logs, `tamsin status` and `tamsin support` tell an operator."""
+"""What the logs and `tamsin status` tell an operator."""
 
 import base64
 import glob
@@ -120,61 +120,3 @@ def test_a_hub_whose_name_leads_to_the_wrong_certificate_is_named(
         net.launch(hub)
     complaint = eventually(lambda: logged(net, "hub-1", "cannot reach a hub by its name"))[0]
     assert complaint["host"] == "::ffff:127.0.0.1" and "certificate" in complaint["error"]
-
-
-def test_a_bundle_says_what_is_wrong_and_has_no_id_name_or_secret(
-    federation: Callable[..., Federation],
-) -> None:
-    net = federation(1, "--name", "site-1=St Swithun's")
-    site, log = net.folder / "site-1", net.folder / "site-1.log"
-    (site / "webhook.secret").write_text(base64.b64encode(os.urandom(32)).decode())
-    with open(site / "site.toml", "a") as file:
-        url = f"http://127.0.0.1:{free_ports(1)}/?key=opensesame"
-        file.write(f'[webhook]\nurl = "{url}"\nsecret = "webhook.secret"\nat_risk_after = "36h"\n')
-    net.start().load("site-1", [f"MRN-{number}" for number in range(4700, 4720)])
-    request = {"patient_ids": ["MRN-4711"], "reference": "DSR-77"}
-    (erasure,) = net.persist("site-1", "/v1/erasures?wait=complete", json=request)["erasures"]
-    eventually(lambda: logged(net, "site-1", "a webhook was not taken"))
-    with open(log, "a") as file:
-        leak = {
-            "level": "WARN",
-            "message": "Ann Smith has MRN-4712",
-            "error": "pulse of 987654.25",
-            "who": "alice",
-        }
-        file.write(json.dumps(leak) + "\nMRN-4713 in another form\n")
-
-    private = [
-        "MRN-",
-        "DSR-",
-        "Swithun",
-        "Smith",
-        "alice",
-        "987654.25",
-        "opensesame",
-        erasure["id"],
-        str(net.folder),
-    ]
-    private += [
-        file.read_text().strip() for name in ["*.token", "*.key", "*.secret"] for file in site.glob(name)
-    ]
-
-    def bundle(node: str, *flags: object) -> dict:
-        text = tamsin("support", net.folder / node, *flags)
-        assert [each for each in private if each in text] == []
-        assert not re.search(r"[0-9a-f]{32}", text)
-        return json.loads(text)
-
-    running = bundle("site-1", "--log", log)
-    assert running["status"]["patients"] == 19 and "tamsin_webhook_failing 1" in running["metrics"]
-    assert (
-        running["site.toml"]["webhook"]["at_risk_after"] == "36h" and sum(running["data_bytes"].values()) > 0
-    )
-    (first, *_) = (line for line in running["log"] if "a webhook was not taken" in line["message"])
-    assert "Connection refused" in first["error"] and first["timestamp"]
-    eventually(lambda: "tamsin_leading 1" in bundle("hub-1")["metrics"])
-
-    net.kill("site-1")
-    assert "failed" in bundle("site-1")["status"]
-    (site / "site.toml").write_text("MRN-4714 was pasted here")
-    assert "failed" in bundle("site-1")["folder"]

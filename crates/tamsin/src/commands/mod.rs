@@ -35,7 +35,6 @@ mod run;
 mod score;
 mod standby;
 mod status;
-mod support;
 mod synth;
 mod systems;
 mod token;
@@ -79,7 +78,6 @@ commands! {
     Drafts => drafts,
     Registry => registry,
     Status => status,
-    Support => support,
     Verify => verify,
     Audit => audit,
     Evaluate => evaluate,
