@@ -3,11 +3,14 @@
 import base64
 import json
 import threading
+from collections.abc import Callable
 
 import pytest
+import requests
 from browsing import press, review
+from federation import Federation
 from flask import request
-from identity_provider import ANN, NAMESAKE, begin, expect_refusal, sign_in, start_button
+from identity_provider import ANN, NAMESAKE, Provider, begin, expect_refusal, sign_in, start_button
 from joserfc import jwt
 from joserfc.jwk import RSAKey
 from playwright.sync_api import expect
@@ -120,3 +123,26 @@ def test_the_access_tokens_lifetime_may_be_text(hospital, provider, browser):
         return response
 
     sign_in(browser(), hospital(), ANN)
+
+
+def test_a_site_finds_the_systems_authorities_where_the_environment_says(
+    federation: Callable[..., Federation], provider: Provider, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    net = federation(1)
+    with open(net.folder / "site-1/site.toml", "a") as file:
+        file.write(f'[oidc]\nissuer = "{provider.url}"\nclient_id = "a"\nroles_claim = "b"\n')
+        file.write('roles = { c = ["erase"] }\n')
+    monkeypatch.setenv("NO_PROXY", "localhost")
+
+    def sent_to() -> str:
+        with requests.Session() as session:
+            session.trust_env = False
+            url = net.url("site-1") + "/console/sign-in"
+            return session.get(url, verify=net.folder / "ca.pem", allow_redirects=False).headers["Location"]
+
+    net.start()
+    assert "refused=unreachable" in sent_to()
+    net.kill("site-1")
+    monkeypatch.setenv("SSL_CERT_FILE", provider.tls[0])
+    net.start("site-1")
+    assert sent_to().startswith(provider.url)

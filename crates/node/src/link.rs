@@ -5,7 +5,6 @@
 //! asks the ledger.
 
 mod formats;
-mod gateway;
 mod handshake;
 mod metered;
 mod redial;
@@ -19,6 +18,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use ed25519_dalek::{SigningKey, VerifyingKey};
 use futures_util::StreamExt;
+use rustls::pki_types::ServerName;
 use tokio::io::{AsyncWriteExt, BufWriter, ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinSet;
@@ -149,8 +149,8 @@ pub async fn connect_speaking(
     let config = handshake::client(identity, hub_key, formats).map_err(io::Error::other)?;
     let connector = TlsConnector::from(config);
     let attempt = async {
-        let socket = redial::first_outcome(|| gateway::open(address)).await?;
-        let name = gateway::server_name(address, socket.peer_addr()?.ip());
+        let socket = redial::first_outcome(|| TcpStream::connect(address)).await?;
+        let name = ServerName::from(socket.peer_addr()?.ip());
         let handshake = connector.connect(name, Metered::new(socket)?).await;
         let stream = handshake.map_err(|error| formats.explain(error))?;
         frames(stream.into(), formats).await
