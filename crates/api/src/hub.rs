@@ -1,7 +1,6 @@
 //! A hub's health and metrics. They hold only totals, so they need no token.
 
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use axum::Router;
 use axum::extract::State;
