@@ -5,6 +5,7 @@ Iterating over a string gives its letters, and over a frame or a dictionary its 
 
 from collections.abc import Iterable, Mapping, Sequence
 from datetime import date
+from decimal import Decimal
 from typing import Any, TypeVar
 
 Item = TypeVar("Item")
@@ -36,6 +37,8 @@ def plain(value: Any) -> Any:
     # NumPy would give a bare count of nanoseconds for these.
     if type(value).__name__ in ("datetime64", "timedelta64"):
         return str(value)
+    if isinstance(value, Decimal):
+        return int(value) if value.is_finite() and value == int(value) else float(value)
     return value.item() if hasattr(value, "item") else value
 
 

@@ -6,7 +6,6 @@ import io
 import json
 import math
 import re
-import ssl
 import subprocess
 import time
 import warnings
@@ -22,6 +21,7 @@ from urllib.parse import quote, urlencode
 import requests
 
 from tamsin.arguments import listed, listed_ids, parts, plain, stated
+from tamsin.connection import CHECK_ONLY, POLL_SECONDS, Connection
 from tamsin.errors import ApprovalRequired, DraftsRefused, TamsinError, Unavailable
 from tamsin.frames import refuse_conflicts, table_of, whole_patients
 from tamsin.lists import STATES, ErasureList, State
@@ -37,10 +37,6 @@ _RECORD_SEPARATOR = b"\x1e"
 # Well within a site's 64 MiB even if nothing compresses.
 _LOAD_ROWS = 100_000
 _CHART_LISTS = ("numbers", "merged", "former")
-_CHECK_ONLY = {"check_only": "true"}
-_NO_REPLY = (requests.ConnectionError, requests.Timeout, requests.exceptions.ChunkedEncodingError)
-_UNKNOWN = "The request may have been carried out, and it is safe to send it again"
-_POLL_SECONDS = 0.2
 # How long a call is retried, and how long one try may take, unless the client was given other times.
 _PATIENCE_SECONDS, _TIMEOUT_SECONDS = 30, 300
 # Somebody is waiting for a single prediction, and needs to hear soon that there is none.
@@ -271,6 +267,7 @@ class Client:
     """One site. Whatever the site says is safe to retry is retried for `patience` seconds.
 
     By default that is 30 seconds, and one try may take a `timeout` of 300. For `predict` they are 1 and 10.
+    Threads may share a client. So may processes, by forking or pickling, and each then makes its own connections.
     """
 
     def __init__(
@@ -282,16 +279,11 @@ class Client:
         patience: float | None = None,
         timeout: float | None = None,
     ) -> None:
-        self._url = url.rstrip("/")
-        self._ca = str(ca) if ca else True
-        self._patience = _PATIENCE_SECONDS if patience is None else patience
         self._timeout = _TIMEOUT_SECONDS if timeout is None else timeout
         self._predict_patience = _PREDICT_PATIENCE_SECONDS if patience is None else patience
         self._predict_timeout = _PREDICT_TIMEOUT_SECONDS if timeout is None else timeout
-        self._session = requests.Session()
-        self._session.headers["Authorization"] = f"Bearer {token}"
-        # Without an `auth`, a `.netrc` file's password would take the token's place.
-        self._session.auth = lambda request: request
+        patience = _PATIENCE_SECONDS if patience is None else patience
+        self._call = Connection(url, token, ca, patience, self._timeout).call
 
     @classmethod
     def from_cluster(cls, folder: str | Path, site: str = "site-1") -> Client:
@@ -401,7 +393,7 @@ class Client:
         for start in range(_MAX_IDS, len(patients), _MAX_IDS):
             question = {"patient_ids": patients[start : start + _MAX_IDS], "reference": reference}
             try:
-                self._call("POST", "/v1/erasures/preview", json=question, params=_CHECK_ONLY)
+                self._call("POST", "/v1/erasures/preview", json=question, params=CHECK_ONLY)
             except TamsinError as error:
                 error.add_note(f"Row 1 of that request was patient_ids[{start}]. Nothing was erased.")
                 raise
@@ -469,7 +461,7 @@ class Client:
         _require_state(state)
         deadline = time.monotonic() + timeout
         for _ in _polls(timeout):
-            route, seconds = _list_route(list_id), max(deadline - time.monotonic(), _POLL_SECONDS)
+            route, seconds = _list_route(list_id), max(deadline - time.monotonic(), POLL_SECONDS)
             try:
                 # The site holds its reply for up to 30 seconds, which may be longer than is left.
                 reply = self._call("GET", f"{route}?wait={state}", patience=0, timeout=min(seconds, 35))
@@ -789,7 +781,7 @@ class Client:
         for is_check in (True, False) if len(bodies) > 1 else (False,):
             for start, body in bodies.items():
                 try:
-                    reply = self._call("POST", route, json=body, params=_CHECK_ONLY if is_check else None)
+                    reply = self._call("POST", route, json=body, params=CHECK_ONLY if is_check else None)
                 except TamsinError as error:
                     error.add_note(f"Row 1 of that request was {name}[{start}].")
                     if start and not is_check:
@@ -803,7 +795,7 @@ class Client:
         refuse_conflicts(table)
         for rows in whole_patients(table, _LOAD_ROWS):
             try:
-                self._send_table(route, table.take(rows), params=_CHECK_ONLY)
+                self._send_table(route, table.take(rows), params=CHECK_ONLY)
             except TamsinError as error:
                 if place := re.match(r"row (\d+)", str(error)):
                     error.args = (f"row {rows[int(place[1]) - 1] + 1}{str(error)[place.end() :]}",)
@@ -816,47 +808,6 @@ class Client:
         body = io.BytesIO()
         pyarrow.parquet.write_table(table, body)
         return self._call("POST", route, data=body.getvalue(), headers={"Content-Type": _PARQUET}, **options)
-
-    def _call(
-        self, method: str, route: str, *, patience: float | None = None, **options: Any
-    ) -> requests.Response:
-        options = {"verify": self._ca, "timeout": self._timeout} | options
-        reason, is_in_doubt = "", False
-        # Every route is idempotent, so a request whose fate is unknown can be sent again too.
-        patience = self._patience if patience is None else patience
-        for _ in _polls(patience):
-            try:
-                reply = self._session.request(method, self._url + route, **options)
-            except _NO_REPLY as error:
-                if isinstance(error, requests.exceptions.SSLError) and not _is_broken_off(error):
-                    raise
-                reason = f"cannot reach {self._url}, or its reply was lost. {_UNKNOWN}"
-                is_in_doubt |= not _is_unsent(error)
-                continue
-            if reply.ok and _is_from_site(reply, method):
-                return reply
-            if reply.ok:
-                reason = f"a gateway answered with a page of its own. {_UNKNOWN}"
-                is_in_doubt = True
-                continue
-            is_problem = reply.headers.get("Content-Type") == "application/problem+json"
-            problem = reply.json() if is_problem else {}
-            detail = problem.get("detail", f"HTTP {reply.status_code}")
-            if "draft" in problem:
-                waiting = ApprovalRequired(detail, [problem["draft"]])
-                waiting.list_id = problem.get("list")
-                raise waiting
-            if reply.status_code < 500:
-                refusal = TamsinError(detail)
-                if is_in_doubt and method != "GET" and options.get("params") != _CHECK_ONLY:
-                    refusal.add_note("An earlier try was not confirmed, and may have been carried out.")
-                raise refusal
-            # Any such status but 503 is a gateway's, which may have passed the request on.
-            reason = detail if is_problem else f"{detail}. {_UNKNOWN}"
-            is_in_doubt = True
-            pause = reply.headers.get("Retry-After", "")
-            time.sleep(min(int(pause), patience) if pause.isdecimal() else 0)
-        raise Unavailable(reason)
 
 
 def verify(certificate: bytes, trust: str | Path, *, program: str | Path = "tamsin") -> str:
@@ -927,31 +878,10 @@ def _warnings(reply: Any) -> list[RiskWarning]:
     ]
 
 
-def _is_from_site(reply: requests.Response, method: str) -> bool:
-    """Whether a success is a site's answer. A gateway may serve a page instead, or redirect to one."""
-    is_empty = reply.status_code in (202, 204) and not reply.content
-    is_json = reply.status_code < 300 and "json" in reply.headers.get("Content-Type", "")
-    return reply.request.method == method and (is_empty or is_json)
-
-
-def _is_broken_off(error: BaseException | None) -> bool:
-    """Whether a failure of TLS is only a connection that ended early."""
-    breaks = (ssl.SSLEOFError, ssl.SSLSyscallError, ssl.SSLZeroReturnError)
-    return error is not None and (isinstance(error, breaks) or _is_broken_off(error.__context__))
-
-
-def _is_unsent(error: Exception) -> bool:
-    """Whether a request failed before it had a connection."""
-    reason = getattr(error.args[0], "reason", None) if error.args else None
-    return isinstance(error, requests.ConnectTimeout) or isinstance(
-        getattr(reason, "__cause__", None), ConnectionRefusedError
-    )
-
-
 def _polls(seconds: float) -> Iterator[None]:
     """Yields at once, and then now and again until the time is up."""
     deadline = time.monotonic() + seconds
     yield
     while time.monotonic() < deadline:
-        time.sleep(_POLL_SECONDS)
+        time.sleep(POLL_SECONDS)
         yield
