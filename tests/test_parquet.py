@@ -7,6 +7,7 @@ from collections.abc import Callable
 from decimal import Decimal
 
 import numpy as np
+import pandas
 import pyarrow as pa
 import pyarrow.parquet as pq
 from federation import Federation
@@ -113,3 +114,12 @@ def test_ids_may_be_uuids_and_wrong_columns_are_named(federation: Callable[..., 
     pq.write_table(pa.table({"weight": [70]}), other)
     problem = net.call("site-1", "/v1/records", **parquet({}) | {"data": other.getvalue()}).json()
     assert "none of the columns of a record" in problem["detail"]
+
+
+def test_a_period_that_pandas_saved_is_no_number(federation: Callable[..., Federation]) -> None:
+    net = federation(1).start()
+    periods = pa.array(pandas.Series(pandas.period_range("2026-01-01", periods=2, freq="h")))
+    for column in ("hour", "HospAdmTime"):
+        problem = net.call("site-1", "/v1/records", **parquet({column: periods})).json()
+        assert column in problem["detail"] and "a period" in problem["detail"]
+    assert net.persist("site-1", "/v1/status")["records"] == 0

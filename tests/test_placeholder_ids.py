@@ -73,3 +73,20 @@ def test_an_erased_stay_does_not_count_towards_the_limit(
     (tmp_path / "icu.csv").write_text(f"patient_id,encounter_id,hour,HR,SepsisLabel\n{rows}")
     tamsin("load", net.folder / "site-1", tmp_path / "icu.csv", "--accept-implausible")
     assert net.persist("site-1", "/v1/status")["records"] == 245_001
+
+
+def test_no_door_takes_an_id_in_disguise(federation: Callable[..., Federation], tmp_path: Path) -> None:
+    """The erasure of 0070012 would miss records that were stored under any of these."""
+    net = federation(1).start()
+    site, path = Client.from_cluster(net.folder), tmp_path / "icu.csv"
+    for spelling in ["'0070012", '"0070012"', "=0070012", "００７００１２", "007\u200b0012", "007\ufffd0012"]:
+        table = pandas.DataFrame({"patient_id": [spelling], "encounter_id": "1", "hour": 1, "SepsisLabel": 0})
+        table.to_csv(path, index=False)
+        with pytest.raises(AssertionError, match="the id"):
+            tamsin("load", net.folder / "site-1", path)
+        with pytest.raises(TamsinError, match="the id"):
+            site.load(table)
+        with pytest.raises(TamsinError, match="the id"):
+            site.erase([spelling])
+        assert net.call("site-1", "/v1/links", json={"links": [[spelling, "anna"]]}).status_code == 422
+    assert net.persist("site-1", "/v1/status")["records"] == 0

@@ -1,11 +1,12 @@
 //! Telling a patient's id from the other things that turn up in a column of ids.
 
 use tamsin_client::shapes::ListFault;
-use tamsin_records::{NotAnId, is_invisible, is_padded};
+use tamsin_records::{NotAnId, is_padded};
 
 use super::text;
 
-/// Why `value`, which is an id without its system, cannot be trusted to be one.
+/// Why `value`, which is an id without its system, cannot be trusted to be one. [`NotAnId`] judges the id
+/// itself, as at every door. The other objections are that the list may have been misread.
 pub fn objection(value: &str) -> Option<&'static str> {
     Some(if value.is_empty() {
         "the id is empty"
@@ -15,16 +16,12 @@ pub fn objection(value: &str) -> Option<&'static str> {
         text::NOT_UTF8
     } else if value.contains(['\r', '\n']) {
         "the id runs over several lines; give each id a row of its own"
-    } else if value.contains(is_invisible) {
-        "the id has a character that is invisible"
-    } else if value.contains(|c| ('０'..='９').contains(&c)) {
-        "the id has full-width digits; type them as 0 to 9"
-    } else if is_padded(value) {
-        "the id begins or ends with a space"
     } else if let Some(fault) = NotAnId::of(value) {
         fault.message()
-    } else if value.starts_with(['#', '=', '\'']) {
-        "the id is a spreadsheet's formula, error or mark for text"
+    } else if is_padded(value) {
+        "the id begins or ends with a space"
+    } else if value.starts_with('#') {
+        "the line may be a comment or a spreadsheet's error; give such an id on the command line"
     } else {
         return None;
     })

@@ -73,6 +73,10 @@ pub enum Fault {
     StoredAsText,
     #[error("the column's type is a duration; divide it by one hour, to make it a number of hours")]
     Duration,
+    #[error(
+        "the column's type is a period, which is saved as a count since 1970; give a number of hours, or a date"
+    )]
+    Period,
     #[error("must be finite")]
     Infinite,
     #[error("must be a whole number from 0 to {}", u32::MAX)]

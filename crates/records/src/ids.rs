@@ -1,6 +1,8 @@
 //! The one check that tells an id from what programs and clerks write in its place. Tables, lists,
 //! indexes, links and FHIR exports all use it.
 
+use crate::is_invisible;
+
 /// What programs write for a cell that has no value. Capitals do not count.
 const NULL_MARKERS: [&str; 14] = [
     "NA", "NULL", "NaN", "\\N", ".", "N/A", "#N/A", "<NA>", "None", "(null)", "<null>", "[null]",
@@ -33,8 +35,14 @@ pub enum NotAnId {
     Masked,
     /// Such as `412345.0`, `3e+05` or `412,345`.
     Rewritten,
-    /// Such as `#REF!` or `="0123"`.
+    /// Such as `#REF!`, `="0123"` or `'0123`.
     Formula,
+    /// Such as `"0123"`, which was quoted once too often.
+    Quoted,
+    /// It has digits such as `０`.
+    FullWidth,
+    /// It has a character that cannot be seen, or one that stands for bytes that were not decoded.
+    Garbled,
     /// The word that begins a row of totals.
     Total,
     /// Such as `0`, `-1` or `999-99-9999`. Clerks write these for want of a number, but a numbering
@@ -54,10 +62,16 @@ impl NotAnId {
             Some(Self::Masked)
         } else if is_rewritten(value) {
             Some(Self::Rewritten)
-        } else if value.starts_with("=\"")
+        } else if value.starts_with(['=', '\''])
             || (value.starts_with('#') && value.ends_with(['!', '?']))
         {
             Some(Self::Formula)
+        } else if value.starts_with('"') {
+            Some(Self::Quoted)
+        } else if value.contains(|c| ('０'..='９').contains(&c)) {
+            Some(Self::FullWidth)
+        } else if value.contains(|c| is_invisible(c) || c == char::REPLACEMENT_CHARACTER) {
+            Some(Self::Garbled)
         } else {
             is_filler(value).then_some(Self::Filler)
         }
@@ -79,7 +93,10 @@ impl NotAnId {
                  column as text"
             }
             Self::Total => "this is a row of totals; remove it",
-            Self::Formula => "the id is a spreadsheet's formula or error",
+            Self::Formula => "the id is a spreadsheet's formula, error or mark for text",
+            Self::Quoted => "the id has quotation marks of its own; export it without them",
+            Self::FullWidth => "the id has full-width digits; type them as 0 to 9",
+            Self::Garbled => "the id has a character that is invisible, or was not decoded",
         }
     }
 
@@ -234,7 +251,13 @@ mod tests {
             "412345.0 412345,00 412345.000000 3e+05 1.23E+11 1,23E+11 1.2345678E7 1,234,567 12\u{a0}345",
             Some(NotAnId::Rewritten),
         );
-        check(r#"#REF! #NAME? ="0123""#, Some(NotAnId::Formula));
+        check(
+            r#"#REF! #NAME? ="0123" =0123 '0123"#,
+            Some(NotAnId::Formula),
+        );
+        check(r#""0123""#, Some(NotAnId::Quoted));
+        check("０１２ A１", Some(NotAnId::FullWidth));
+        check("01\u{200b}23 M\u{fffd}1", Some(NotAnId::Garbled));
         check("0 000-00-0000 999-99-9999 -1 -99", Some(NotAnId::Filler));
     }
 

@@ -17,9 +17,6 @@ def table_of(records: Any) -> Any:
 
     table = pyarrow.table(records)
     for index, field in enumerate(table.schema):
-        # Parquet has a period as a bare count since 1970, which a site would take for a number of hours.
-        if _heading(field.name) == "hour" and getattr(field.type, "extension_name", "") == "pandas.period":
-            raise TamsinError(f"column {field.name}: must be a whole number of hours, and not a period")
         # pyarrow can neither write nor select from the views in which Polars keeps text and categories.
         column = table.column(index)
         if pyarrow.types.is_dictionary(field.type) and pyarrow.types.is_string_view(field.type.value_type):

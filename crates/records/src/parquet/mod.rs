@@ -2,8 +2,8 @@
 //! between.
 
 mod cells;
-mod durations;
 mod read;
+mod times;
 mod write;
 
 pub use read::rehearse_parquet;

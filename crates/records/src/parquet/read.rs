@@ -7,7 +7,7 @@ use parquet::basic::Type;
 use parquet::file::reader::{ChunkReader, FileReader, SerializedFileReader};
 
 use super::cells::{self, Cell, Meaning};
-use super::durations::durations;
+use super::times::counted_times;
 use crate::header::{Field, is_header, resolve};
 use crate::partition::Given;
 use crate::{
@@ -126,13 +126,14 @@ fn columns_of(
     if !is_header(&names, schema) {
         return Err(Error::OtherColumns);
     }
-    let durations = durations(file.metadata().file_metadata());
+    let times = counted_times(file.metadata().file_metadata());
     let mut columns = Vec::new();
     for (at, field) in resolve(&names, given, schema)?.into_iter().enumerate() {
         let is_flat = fields[at].is_primitive() && stored.column(at).max_rep_level() == 0;
+        let time = times.iter().find(|(name, _)| name == names[at]);
         match field {
-            Field::Column(column) if durations.iter().any(|name| name == names[at]) => {
-                return Err(Fault::Duration.at(1, column));
+            Field::Column(column) if let Some(&(_, fault)) = time => {
+                return Err(fault.at(1, column));
             }
             Field::Column(column) if is_flat => {
                 columns.push((at, column, Meaning::of(&stored.column(at))))
