@@ -3,12 +3,14 @@
 import base64
 import json
 import os
+import select
+import socket
 import subprocess
 import threading
 import time
 from collections.abc import Callable, Iterator
 from email.utils import formatdate
-from http.server import BaseHTTPRequestHandler, HTTPServer
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 from federation import TAMSIN, Federation, eventually
@@ -17,13 +19,14 @@ from standardwebhooks import Webhook
 SECRETS = ["whsec_" + base64.b64encode(os.urandom(32)).decode() for _ in range(2)]
 
 
-class Receiver(HTTPServer):
+class Receiver(ThreadingHTTPServer):
     """Demands a signature by each of the secrets, and answers as `rule` says."""
 
     def __init__(self) -> None:
         super().__init__(("127.0.0.1", 0), Delivery)
         self.rule: Callable[[bytes], tuple[int, dict[str, str]]] = lambda body: (204, {})
         self.deliveries: list[tuple[float, int, bytes]] = []
+        self.connections: dict[str, socket.socket] = {}
 
     def heard(self) -> list[str]:
         notices = [json.loads(body) for _, status, body in self.deliveries if status == 204]
@@ -35,6 +38,7 @@ class Delivery(BaseHTTPRequestHandler):
         body = self.rfile.read(int(self.headers["Content-Length"]))
         for secret in SECRETS:
             Webhook(secret).verify(body, dict(self.headers))
+        self.server.connections[json.loads(body)["type"]] = self.connection
         arrived_at, (status, headers) = time.monotonic(), self.server.rule(body)
         self.server.deliveries.append((arrived_at, status, body))
         self.send_response(status)
@@ -53,13 +57,17 @@ def receiver() -> Iterator[Receiver]:
 
 @pytest.fixture
 def net(federation: Callable[..., Federation], receiver: Receiver) -> Federation:
-    net = federation(1)
+    return notifying(federation(1), receiver).start()
+
+
+def notifying(net: Federation, receiver: Receiver, settings: str = "") -> Federation:
     (net.folder / "site-1/webhook.secret").write_text("\n".join(SECRETS))
     with open(net.folder / "site-1/site.toml", "a") as file:
         file.write(
             f'[webhook]\nurl = "http://127.0.0.1:{receiver.server_port}/"\nsecret = "webhook.secret"\n'
+            + settings
         )
-    return net.start()
+    return net
 
 
 def test_notices_are_small_and_shrink_for_a_receiver_that_wants_less(
@@ -102,3 +110,28 @@ def test_a_receiver_that_is_gone_is_reported_and_misses_nothing(net: Federation,
     receiver.rule = lambda body: (204, {})
     net.start("site-1")
     eventually(lambda: receiver.heard() == sorted(erased))
+
+
+def test_a_notice_that_hangs_holds_up_no_other_kind(
+    federation: Callable[..., Federation], receiver: Receiver
+) -> None:
+    net = federation(2).start()
+    net.load("site-2", ["held"])
+    net.erase("site-1", ["P1"], wait="complete")
+    net.kill("site-2")
+    net.erase("site-1", ["held"])
+    net.kill("site-1")
+    over = threading.Event()
+    receiver.rule = lambda body: (over.wait(), (204, {}))[1]
+    notifying(net, receiver, 'at_risk_after = "1s"\n').start("site-1")
+
+    def waiting() -> set[str]:
+        """The site sends nothing after a notice, so a connection is readable only once it has given up."""
+        connections = dict(receiver.connections)
+        given_up = select.select(connections.values(), [], [], 0)[0]
+        return {kind for kind, connection in connections.items() if connection not in given_up}
+
+    try:
+        eventually(lambda: waiting() == {"erasure.complete", "erasure.at_risk"})
+    finally:
+        over.set()

@@ -6,7 +6,7 @@
 //! a restored backup or an emptied disk can therefore repeat a notice, but never lose one.
 //! Drafts need no bookmark: after a restart, all that still wait are announced again.
 
-pub mod receiver;
+mod receiver;
 
 use std::collections::HashSet;
 use std::fs;
@@ -14,11 +14,14 @@ use std::path::{Path, PathBuf};
 use std::sync::PoisonError;
 use std::time::Duration;
 
+use futures_util::future::select_all;
 use serde::{Deserialize, Serialize};
 use tamsin_client::shapes::{Happening, Notice, Timestamp};
 use tamsin_node::Webhook;
 use tamsin_protocol::overview::{Bookmark, Feed};
 use tamsin_protocol::{Answer, Digest, Query, WaitingLink};
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::app::App;
 use crate::error::Error;
@@ -33,11 +36,11 @@ const FORMAT: u32 = 1;
 const NOTICE_BYTES_MAX: usize = 20_000;
 /// About as many erasures as fit.
 const PAGE: usize = 50;
-/// One kind of notice tells of this many erasures or drafts before the other kinds have their turn.
-const TURN: usize = 500;
 /// How often the hub is asked for news. An erasure comes to be at risk by the mere passing of time,
 /// and one notice a second gathers a storm into few requests.
 const PERIOD: Duration = Duration::from_secs(1);
+/// One for each feed of erasures, and one for drafts.
+const KINDS: usize = 5;
 const BACKOFF_MAX: Duration = Duration::from_secs(60);
 
 /// How far each list has been delivered.
@@ -48,6 +51,17 @@ struct Bookmarks {
     at_risk: Option<Bookmark>,
     addendum_opened: Option<Bookmark>,
     addendum_complete: Option<Bookmark>,
+}
+
+impl Bookmarks {
+    fn of(&mut self, feed: Feed) -> &mut Option<Bookmark> {
+        match feed {
+            Feed::Complete => &mut self.complete,
+            Feed::OpenFor(_) => &mut self.at_risk,
+            Feed::AddendumOpened => &mut self.addendum_opened,
+            Feed::AddendumComplete => &mut self.addendum_complete,
+        }
+    }
 }
 
 /// What became of one notice.
@@ -62,112 +76,99 @@ enum Sent {
 pub struct Notifier {
     app: App,
     receiver: Receiver,
-    /// It shrinks while the receiver finds notices too large.
-    bytes_max: usize,
     at_risk_after: Duration,
-    bookmarks: Bookmarks,
+    bookmarks: Mutex<Bookmarks>,
     path: PathBuf,
-    /// The ids of the drafts that still wait, and that the receiver has taken a notice of.
-    announced: HashSet<String>,
+    /// The receiver has asked for no notice of any kind before this.
+    quiet_until: Mutex<Instant>,
+    /// Why each kind of notice was last refused, if it was.
+    troubles: Mutex<[Option<String>; KINDS]>,
 }
 
 impl Notifier {
     pub fn new(app: &App, settings: &Webhook) -> Result<Self, Error> {
-        let site = &app.site;
-        let (folder, path) = (
-            &site.config().folder,
-            site.config().data_dir.join(BOOKMARKS_FILE),
-        );
+        let config = app.site.config();
+        let path = config.data_dir.join(BOOKMARKS_FILE);
         Ok(Self {
             app: app.clone(),
-            receiver: Receiver::new(settings, folder)?,
-            bytes_max: NOTICE_BYTES_MAX,
+            receiver: Receiver::new(settings, &config.folder)?,
             at_risk_after: settings.at_risk_after,
-            bookmarks: read_bookmarks(&path)?,
+            bookmarks: Mutex::new(read_bookmarks(&path)?),
             path,
-            announced: HashSet::new(),
+            quiet_until: Mutex::new(Instant::now()),
+            troubles: Mutex::default(),
         })
     }
 
-    /// Delivers until the receiver says that it is gone.
-    pub async fn run(mut self) {
+    /// Delivers until the receiver says that it is gone. Each kind of notice goes at its own pace, so one
+    /// that is refused or hangs delays no other.
+    pub async fn run(self) {
         // A notice is sent only once, so it must not lack a reference that the ledger still keeps.
         while self.app.deposits.ensure_fetched().await.is_err() {
-            tokio::time::sleep(PERIOD).await;
+            sleep(PERIOD).await;
         }
-        let mut backoff = PERIOD;
-        loop {
-            let (most_told, failure) = self.round().await;
-            *(self.app.webhook_trouble.lock()).unwrap_or_else(PoisonError::into_inner) =
-                failure.as_ref().map(NotTaken::to_string);
-            let Some(error) = failure else {
-                backoff = PERIOD;
-                if most_told < TURN {
-                    tokio::time::sleep(PERIOD).await;
-                }
-                if most_told == 0 {
-                    self.bytes_max = NOTICE_BYTES_MAX;
-                }
-                continue;
-            };
-            let asked_wait = match error {
-                NotTaken::Gone => return tracing::error!(%error, "a webhook was not taken"),
-                NotTaken::Busy(_, wait) => wait,
-                _ => Duration::ZERO,
-            };
-            tracing::warn!(%error, "a webhook was not taken, and will be sent again");
-            backoff = match most_told {
-                0 => BACKOFF_MAX.min(2 * backoff),
-                _ => PERIOD,
-            };
-            tokio::time::sleep(backoff.max(asked_wait)).await;
-        }
+        let feeds: [_; KINDS] = [
+            Some(Feed::OpenFor(self.at_risk_after.as_millis() as u64)),
+            Some(Feed::Complete),
+            Some(Feed::AddendumOpened),
+            Some(Feed::AddendumComplete),
+            None,
+        ];
+        let kinds = feeds.into_iter().enumerate();
+        select_all(kinds.map(|(kind, feed)| Box::pin(self.follow(kind, feed)))).await;
     }
 
-    /// Gives each kind of notice its turn, so that a receiver which refuses one kind still gets the
-    /// others. Returns the most that one turn told of, and the last failure.
-    async fn round(&mut self) -> (usize, Option<NotTaken>) {
-        let feeds = [
-            Feed::OpenFor(self.at_risk_after.as_millis() as u64),
-            Feed::Complete,
-            Feed::AddendumOpened,
-            Feed::AddendumComplete,
-        ];
-        let (mut most_told, mut failure) = (0, None);
-        for feed in feeds.map(Some).into_iter().chain([None]) {
-            let (mut told, mut limit) = (0, PAGE);
-            while told < TURN {
-                let sent = match feed {
-                    Some(feed) => self.deliver(feed, limit).await,
-                    None => self.announce_drafts(limit).await,
-                };
-                match sent {
-                    Sent::Taken(count) => {
-                        told += count;
-                        most_told = most_told.max(told);
-                        if count < limit {
-                            break;
-                        }
+    /// Sends the notices of one feed, or without one those of drafts.
+    async fn follow(&self, kind: usize, feed: Option<Feed>) {
+        // The ids of the drafts that still wait, and that the receiver has taken a notice of.
+        let mut announced = HashSet::new();
+        // It shrinks while the receiver finds notices too large.
+        let mut bytes_max = NOTICE_BYTES_MAX;
+        let (mut limit, mut backoff) = (PAGE, PERIOD);
+        loop {
+            let began = Instant::now();
+            let sent = match feed {
+                Some(feed) => self.deliver(feed, limit, &mut bytes_max).await,
+                None => self.announce(&mut announced, limit, &mut bytes_max).await,
+            };
+            match sent {
+                Sent::TooMany(count) => limit = count * 2 / 3,
+                Sent::Taken(count) => {
+                    self.report(kind, None).await;
+                    backoff = PERIOD;
+                    if count == 0 {
+                        bytes_max = NOTICE_BYTES_MAX;
                     }
-                    Sent::TooMany(count) => limit = count * 2 / 3,
-                    Sent::Refused(error @ (NotTaken::Gone | NotTaken::Busy(..))) => {
-                        return (most_told, Some(error));
+                    if count < limit {
+                        limit = PAGE;
+                        sleep(PERIOD).await;
                     }
-                    Sent::Refused(error) => {
-                        failure = Some(error);
-                        break;
+                }
+                Sent::Refused(error) => {
+                    self.report(kind, Some(error.to_string())).await;
+                    if let NotTaken::Gone = error {
+                        return tracing::error!(%error, "a webhook was not taken");
                     }
+                    tracing::warn!(%error, "a webhook was not taken, and will be sent again");
+                    backoff = BACKOFF_MAX.min(2 * backoff);
+                    sleep_until(began + backoff).await;
                 }
             }
         }
-        (most_told, failure)
+    }
+
+    async fn report(&self, kind: usize, trouble: Option<String>) {
+        let mut troubles = self.troubles.lock().await;
+        troubles[kind] = trouble;
+        *(self.app.webhook_trouble.lock()).unwrap_or_else(PoisonError::into_inner) =
+            troubles.iter().flatten().next().cloned();
     }
 
     /// Sends a notice of the next erasures of one kind, if any are due.
-    async fn deliver(&mut self, feed: Feed, limit: usize) -> Sent {
+    async fn deliver(&self, feed: Feed, limit: usize, bytes_max: &mut usize) -> Sent {
         let query = Query::Feed {
             feed,
-            after: *self.bookmark(feed),
+            after: *self.bookmarks.lock().await.of(feed),
             limit: limit as u32,
         };
         // Without a hub there is nothing to tell, and other alarms are ringing.
@@ -185,17 +186,18 @@ impl Notifier {
             erasures: erasures.iter().map(show).collect(),
             ..self.notice(kind)
         };
-        let sent = self.post(&notice).await;
+        let sent = self.post(&notice, bytes_max).await;
         if let Sent::Taken(_) = sent {
-            *self.bookmark(feed) = Some(reached);
-            self.save_bookmarks().await;
+            let mut bookmarks = self.bookmarks.lock().await;
+            *bookmarks.of(feed) = Some(reached);
+            self.save(&bookmarks).await;
         }
         sent
     }
 
-    async fn save_bookmarks(&self) {
+    async fn save(&self, bookmarks: &Bookmarks) {
         // Unsynced on purpose: losing this write only repeats a notice.
-        let (text, temporary) = (json(&self.bookmarks), self.path.with_extension("new"));
+        let (text, temporary) = (json(bookmarks), self.path.with_extension("new"));
         let saving = async {
             tokio::fs::write(&temporary, text)
                 .await
@@ -207,14 +209,19 @@ impl Notifier {
     }
 
     /// Sends a notice of the next drafts that are new, if any are.
-    async fn announce_drafts(&mut self, most: usize) -> Sent {
+    async fn announce(
+        &self,
+        announced: &mut HashSet<String>,
+        most: usize,
+        bytes_max: &mut usize,
+    ) -> Sent {
         let lists = self.app.office.open_lists();
         let mut links = self.app.waiting_links.borrow().clone();
         let id_of = |each: &WaitingLink| link_draft_id(each.link.position);
         let list_ids = lists.iter().map(|(id, _)| id.clone());
         let waiting: HashSet<String> = list_ids.chain(links.iter().map(id_of)).collect();
-        self.announced.retain(|id| waiting.contains(id));
-        links.retain(|each| !self.announced.contains(&id_of(each)));
+        announced.retain(|id| waiting.contains(id));
+        links.retain(|each| !announced.contains(&id_of(each)));
 
         let links = drafts::by_draft(&links)
             .take(most)
@@ -223,7 +230,7 @@ impl Notifier {
         let mut new = drafts::summarise(&self.app, &links)
             .await
             .unwrap_or_default();
-        let lists = lists.iter().filter(|(id, _)| !self.announced.contains(id));
+        let lists = lists.iter().filter(|(id, _)| !announced.contains(id));
         new.extend(
             lists
                 .map(|(id, list)| drafts::of_list(&self.app, id, list))
@@ -236,10 +243,9 @@ impl Notifier {
             drafts: new,
             ..self.notice(Happening::DraftWaiting)
         };
-        let sent = self.post(&notice).await;
+        let sent = self.post(&notice, bytes_max).await;
         if let Sent::Taken(_) = sent {
-            self.announced
-                .extend(notice.drafts.into_iter().map(|draft| draft.id));
+            announced.extend(notice.drafts.into_iter().map(|draft| draft.id));
         }
         sent
     }
@@ -254,18 +260,9 @@ impl Notifier {
         }
     }
 
-    fn bookmark(&mut self, feed: Feed) -> &mut Option<Bookmark> {
-        match feed {
-            Feed::Complete => &mut self.bookmarks.complete,
-            Feed::OpenFor(_) => &mut self.bookmarks.at_risk,
-            Feed::AddendumOpened => &mut self.bookmarks.addendum_opened,
-            Feed::AddendumComplete => &mut self.bookmarks.addendum_complete,
-        }
-    }
-
-    async fn post(&mut self, notice: &Notice) -> Sent {
+    async fn post(&self, notice: &Notice, bytes_max: &mut usize) -> Sent {
         let (count, body) = (notice.erasures.len() + notice.drafts.len(), json(notice));
-        if count > 1 && body.len() > self.bytes_max {
+        if count > 1 && body.len() > *bytes_max {
             return Sent::TooMany(count);
         }
         // A retry may name more erasures than the first try did. It then has another id, so that
@@ -283,11 +280,18 @@ impl Notifier {
             &[notice.site.as_bytes(), &json(&notice.kind), &ids],
         )
         .to_string();
+        let quiet_until = *self.quiet_until.lock().await;
+        sleep_until(quiet_until).await;
         match self.receiver.post(&id, body).await {
             Ok(()) => Sent::Taken(count),
             Err(NotTaken::TooLarge(bytes)) if count > 1 => {
-                self.bytes_max = bytes / 2;
+                *bytes_max = bytes / 2;
                 Sent::TooMany(count)
+            }
+            Err(error @ NotTaken::Busy(_, wait)) => {
+                let mut quiet_until = self.quiet_until.lock().await;
+                *quiet_until = (Instant::now() + wait).max(*quiet_until);
+                Sent::Refused(error)
             }
             Err(error) => Sent::Refused(error),
         }

@@ -22,7 +22,6 @@ const WAIT_MAX: Duration = Duration::from_secs(3600);
 
 /// Why a delivery was not taken.
 #[derive(Debug, thiserror::Error)]
-#[allow(missing_docs, reason = "each variant's message says what it is")]
 pub enum NotTaken {
     #[error("the receiver answered 413 to a notice of {0} bytes")]
     TooLarge(usize),
