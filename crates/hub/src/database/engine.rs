@@ -21,6 +21,9 @@ use super::snapshot::{Folder, TreeSnapshot, into_io_error};
 
 /// The cache of blocks. The system's own cache of files lies behind it.
 const CACHE_BYTES: u64 = if cfg!(test) { 0 } else { 192 << 20 };
+/// The tests beside this file look at the tree's files, whose names depend on when merges run. So there they
+/// follow each commit, and have no thread.
+const MERGES_AT_ONCE: bool = cfg!(test);
 /// Each file is synced whole, and the ledger's own syncs may queue behind that.
 const FILE_BYTES: u64 = 32 << 20;
 /// Every read looks into each commit that has not been merged, so a commit waits when there are so many.
@@ -105,11 +108,18 @@ impl Engine {
             folder,
         });
         let (wake, woken) = mpsc::sync_channel(1);
-        let upkeep = Arc::clone(&shared);
-        std::thread::Builder::new()
-            .name("merging".into())
-            .spawn(move || upkeep.keep_up(&woken))?;
+        if !MERGES_AT_ONCE {
+            let upkeep = Arc::clone(&shared);
+            std::thread::Builder::new()
+                .name("merging".into())
+                .spawn(move || upkeep.keep_up(&woken))?;
+        }
         Ok(Self { shared, wake })
+    }
+
+    fn have_merged(&self) {
+        while MERGES_AT_ONCE && self.shared.merge().is_ok_and(|has_merged| has_merged) {}
+        _ = self.wake.try_send(());
     }
 
     /// The rows of the last commit.
@@ -120,7 +130,7 @@ impl Engine {
     /// Says whether the hub is far behind its ledger. Once it is not, the merges that were put off follow.
     pub(super) fn set_replaying(&self, is_replaying: bool) {
         if self.shared.is_replaying.swap(is_replaying, Relaxed) && !is_replaying {
-            _ = self.wake.try_send(());
+            self.have_merged();
         }
     }
 
@@ -152,7 +162,7 @@ impl Engine {
             *newest = TreeSnapshot::new(tree, folder);
             Ok(())
         })?;
-        _ = self.wake.try_send(());
+        self.have_merged();
         Ok(())
     }
 }

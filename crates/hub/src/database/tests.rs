@@ -240,9 +240,7 @@ async fn merges_that_a_replay_has_put_off_follow_it_and_change_no_answer() {
     assert!(engine.unmerged_commits() >= 20);
     assert!(answers(&rig.state, 0) == answers(&rig.in_memory, 0));
     engine.set_replaying(false);
-    while engine.unmerged_commits() > 0 {
-        tokio::time::sleep(std::time::Duration::from_millis(10)).await;
-    }
+    assert_eq!(engine.unmerged_commits(), 0);
     assert!(answers(&rig.state, 0) == answers(&rig.in_memory, 0));
 }
 
@@ -294,20 +292,13 @@ async fn rows_that_the_disk_has_refused_are_saved_the_next_time() {
 #[tokio::test]
 async fn a_commit_that_fails_midway_leaves_no_file_and_changes_no_answer() {
     let rig = Rig::saved(0, 1).await;
-    // The thread that merges replaces the list of files whenever it gets to that.
-    let files_of_rows = || {
-        let mut files = files(rig.dir.path());
-        files.retain(|file| file.starts_with("state/tables"));
-        files
-    };
-    let before = files_of_rows();
-    assert_eq!(before.len(), 1);
+    let before = files(rig.dir.path());
     let outcome = rig.database.engine.as_ref().unwrap().commit(|batch| {
         batch.put(&ROOT_KEY, Some(&[0; 100_000]))?;
         Err(io::ErrorKind::StorageFull.into())
     });
     assert!(outcome.is_err());
-    assert_eq!(files_of_rows(), before);
+    assert_eq!(files(rig.dir.path()), before);
     let (dir, expected) = rig.stop();
     assert!(answers(&StoredState::open(dir.path()).unwrap().state, 0) == expected);
 }
