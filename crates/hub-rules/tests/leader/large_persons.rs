@@ -1,11 +1,12 @@
 //! A short call can name persons who have many identifiers and links. No member may stall the
 //! leader that way, or flood another site.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tamsin_protocol::CALL_PATIENTS_MAX;
 use tamsin_protocol::*;
 
+use crate::effort::within;
 use crate::links::{add, change, linked, withdraw};
 use crate::script::*;
 
@@ -35,14 +36,11 @@ fn a_person_who_is_named_many_times_is_looked_up_once() {
     script.call(HOLDER, add(&[&large]));
     script.call(HOLDER, Call::erase([large[0]]));
     let named = Vec::from_iter(large.iter().copied().cycle().take(CALL_PATIENTS_MAX));
-    let (state, start) = (script.hub.state(), Instant::now());
-    let (previews, statuses) = (state.previews(&named), state.statuses(&named));
+    let state = script.hub.state();
     // This takes milliseconds, and looking each up anew takes many seconds.
-    assert!(
-        start.elapsed() < Duration::from_secs(3),
-        "{:?}",
-        start.elapsed()
-    );
+    let (previews, statuses) = within(Duration::from_secs(3), || {
+        (state.previews(&named), state.statuses(&named))
+    });
     assert!(previews.iter().all(|preview| preview.identifiers == 64));
     assert_eq!(
         statuses[..64],
@@ -111,13 +109,10 @@ fn one_sites_late_links_do_not_slow_the_drafts_of_another() {
         .iter()
         .flat_map(|it| it[1..].iter().map(|&other| vec![it[0], other]));
     linked(script.call(HOLDER, link(late.collect())));
-    let (state, start) = (script.hub.state(), Instant::now());
-    assert!((0..1_000).all(|_| state.waiting_links(SiteId(BYSTANDER)).is_empty()));
-    assert!(
-        start.elapsed() < Duration::from_secs(3),
-        "{:?}",
-        start.elapsed()
-    );
+    let state = script.hub.state();
+    within(Duration::from_secs(3), || {
+        assert!((0..1_000).all(|_| state.waiting_links(SiteId(BYSTANDER)).is_empty()))
+    });
     assert_eq!(state.waiting_links(SiteId(HOLDER)).len(), 750 * 63);
 }
 

@@ -1,12 +1,13 @@
 //! Several lists that name one pair of identifiers, within one history and across a lost ledger.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use itertools::Itertools;
 use tamsin_protocol::CALL_PATIENTS_MAX;
 use tamsin_protocol::*;
 
 use crate::drafts::{STRANGER, erase_reviewed, later_history, lost};
+use crate::effort::within;
 use crate::links::*;
 use crate::lost_links::give_back_link;
 use crate::script::*;
@@ -233,8 +234,9 @@ fn a_pair_that_many_rows_withdraw_keeps_one_withdrawal() {
 fn rows_that_share_a_placeholder_are_refused_without_holding_up_the_leader() {
     let numbered = |number: usize| Pseudonym((number as u128).to_be_bytes());
     let rows = Vec::from_iter((0..CALL_PATIENTS_MAX).map(|row| [UNHELD, numbered(row)]));
-    let (mut script, started) = (Script::new(), Instant::now());
-    let reply = script.call(HOLDER, change(LinkAction::Add, &rows));
+    let mut script = Script::new();
+    let reply = within(Duration::from_secs(20), || {
+        script.call(HOLDER, change(LinkAction::Add, &rows))
+    });
     assert_eq!(reply, Some(Reply::LinkRefused(0, LinkRefusal::TooMany)));
-    assert!(started.elapsed() < Duration::from_secs(20));
 }

@@ -15,6 +15,7 @@ mod draft_ids;
 mod drafts;
 mod earlier_persons;
 mod earlier_release;
+mod effort;
 mod eras;
 mod erasure;
 mod grants;
