@@ -9,6 +9,7 @@ import signal
 import socket
 import subprocess
 import time
+from collections import Counter
 from pathlib import Path
 
 import requests
@@ -19,6 +20,7 @@ PATIENCE_SECONDS = 120
 PORT_BLOCK = 16
 
 port_claims = []
+federations_made: Counter[str] = Counter()
 
 
 def tamsin(*arguments):
@@ -67,6 +69,15 @@ def release_ports(kept: int) -> None:
         port_claims.pop().close()
 
 
+def key_flags() -> list[str]:
+    """Keys decide each patient's shard, and who is held out. Under pytest they follow from the test's name and
+    TAMSIN_TEST_SEED, so that no test passes or fails by their chance."""
+    if not (test := os.environ.get("PYTEST_CURRENT_TEST", "").rpartition(" ")[0]):
+        return []
+    federations_made[test] += 1
+    return [f"--insecure-test-keys={os.environ.get('TAMSIN_TEST_SEED', '0')}/{test}/{federations_made[test]}"]
+
+
 class Federation:
     # A command through which nodes are started.
     wrapper: tuple[str, ...] = ()
@@ -74,7 +85,7 @@ class Federation:
     def __init__(self, folder, sites, *flags):
         if "--lease" not in flags:
             flags = (*flags, "--lease", "5s")
-        tamsin("init", folder, "--sites", sites, "--base-port", free_ports(4 * (sites + 5)), *flags)
+        tamsin("init", folder, "--sites", sites, "--base-port", free_ports(4 * (sites + 5)), *flags, *key_flags())
         self.adopt(folder)
 
     def adopt(self, folder: Path) -> None:

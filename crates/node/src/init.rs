@@ -62,6 +62,9 @@ pub struct InitOptions {
     /// A federation whose pseudonym key and sites' secrets to use, so that the same records give
     /// the same model.
     pub twin_of: Option<PathBuf>,
+    /// Derives those keys from this text instead, so that a test's patients always have the same places.
+    /// Whoever knows it can undo every pseudonym.
+    pub test_keys: Option<String>,
     /// See [`Terms::twin_systems`].
     pub twin_systems: BTreeMap<String, String>,
 }
@@ -86,15 +89,19 @@ impl InitOptions {
             names: Vec::new(),
             etcd,
             twin_of: None,
+            test_keys: None,
             twin_systems: BTreeMap::new(),
         }
     }
 
     /// A key on which the model depends.
     fn model_key(&self, site: &NewNode, file: &str) -> Result<[u8; 32], Error> {
-        match &self.twin_of {
-            Some(dir) => keys::read(&dir.join(&site.name).join(file)),
-            None => Ok(keys::random()),
+        match (&self.twin_of, &self.test_keys) {
+            (Some(dir), _) => keys::read(&dir.join(&site.name).join(file)),
+            (None, Some(seed)) => {
+                Ok(*blake3::hash(format!("{seed}/{}/{file}", site.name).as_bytes()).as_bytes())
+            }
+            (None, None) => Ok(keys::random()),
         }
     }
 

@@ -57,6 +57,9 @@ pub struct Args {
     /// Use the pseudonym key and the sites' secrets of the federation in DIR, as a test's twin must
     #[arg(long, value_name = "DIR", hide = true)]
     twin_of: Option<PathBuf>,
+    /// Derive those keys from SEED, so that a test is repeatable. Never use it with real patients
+    #[arg(long, value_name = "SEED", hide = true)]
+    insecure_test_keys: Option<String>,
     /// Keep only each shard's last checkpoint, or one after every slice [default: what suits the
     /// learner]
     #[arg(long, help_heading = "Model", value_parser = keep())]
@@ -79,6 +82,7 @@ pub fn run(args: Args) -> Result<()> {
         names,
         etcd,
         twin_of,
+        insecure_test_keys,
         checkpoints,
         ..
     } = args;
@@ -122,6 +126,7 @@ pub fn run(args: Args) -> Result<()> {
             .map(|original| newcomers_systems(original, sites))
             .unwrap_or_default(),
         twin_of,
+        test_keys: insecure_test_keys,
     };
     let directory = tamsin_node::init(&dir, &options)?;
     if let Some(worker) = &args.plan.worker {

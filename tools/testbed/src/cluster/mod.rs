@@ -7,6 +7,7 @@ mod usage;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::thread;
 use std::time::Duration;
@@ -60,8 +61,19 @@ impl Cluster {
     }
 
     /// Runs `tamsin init` with the binary at `program`. Nothing runs yet.
+    ///
+    /// Keys decide each patient's shard, and who is held out. Under nextest they follow from the test's name
+    /// and `TAMSIN_TEST_SEED`, so that no test passes or fails by their chance.
     pub fn init(program: impl Into<PathBuf>, spec: Spec) -> Result<Self> {
-        LocalFederation::init(program, spec).map(Self::of)
+        static MADE: AtomicU32 = AtomicU32::new(0);
+        let keys = std::env::var("NEXTEST_TEST_NAME").map(|test| {
+            let seed = std::env::var("TAMSIN_TEST_SEED").unwrap_or_else(|_| "0".into());
+            format!(
+                "--insecure-test-keys={seed}/{test}/{}",
+                MADE.fetch_add(1, Ordering::Relaxed)
+            )
+        });
+        LocalFederation::init(program, spec.with(keys.ok())).map(Self::of)
     }
 
     /// Founds a federation and [starts all](Self::start_all) its nodes.
