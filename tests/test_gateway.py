@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from federation import PATIENCE_SECONDS, TAMSIN, Federation
@@ -141,13 +142,8 @@ def test_the_python_client_notes_no_try_that_made_no_connection(
     federation: Callable[..., Federation], monkeypatch: pytest.MonkeyPatch
 ) -> None:
     net = federation(1)
-
-    def tries(seconds: float) -> Iterator[None]:
-        yield
-        net.start().settle()
-        yield
-
-    monkeypatch.setattr("tamsin.client._polls", tries)
+    clock = SimpleNamespace(monotonic=lambda: 0, sleep=lambda seconds: net.start().settle())
+    monkeypatch.setattr("tamsin.connection.time", clock)
     with pytest.raises(tamsin.TamsinError, match="reference") as refusal:
         tamsin.Client.from_cluster(net.folder).erase(["anna"], reference="x" * 200)
     assert "earlier try" not in " ".join(refusal.value.__notes__)

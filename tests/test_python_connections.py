@@ -6,9 +6,12 @@ import pickle
 import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from datetime import date
 from decimal import Decimal
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from types import SimpleNamespace
 
+import numpy
 import pytest
 
 import tamsin
@@ -25,7 +28,7 @@ class Predict(BaseHTTPRequestHandler):
 
     def do_POST(self) -> None:
         hours = json.loads(self.rfile.read(int(self.headers["Content-Length"])))["hours"]
-        reply = {"risk": hours[-1]["HR"], "model_version": str(self.client_address[1])}
+        reply = {"risk": hours[-1].get("HR"), "model_version": str(self.client_address[1])}
         body = json.dumps(reply | {"shards_serving": 1, "shards_total": 1}).encode()
         self.send_response(503 if self.server.refusals else 200)
         self.server.refusals = max(0, self.server.refusals - 1)
@@ -80,8 +83,8 @@ def test_a_pause_that_uses_up_the_patience_is_followed_by_a_try(
     site: Site, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     slept: list[float] = []
-    monkeypatch.setattr("time.sleep", slept.append)
-    monkeypatch.setattr("time.monotonic", lambda: sum(slept))
+    clock = SimpleNamespace(monotonic=lambda: sum(slept), sleep=slept.append)
+    monkeypatch.setattr("tamsin.connection.time", clock)
     client, site.refusals = client_of(site, patience=None), 1
     assert client.predict([{"hour": 1, "HR": 80}]).risk == 80
     site.refusals = 3
@@ -90,5 +93,7 @@ def test_a_pause_that_uses_up_the_patience_is_followed_by_a_try(
     assert (slept, site.refusals) == ([1, 1], 1)
 
 
-def test_a_databases_decimal_is_a_number(site: Site) -> None:
-    assert client_of(site).predict([{"hour": Decimal(1), "HR": Decimal("80.5")}]).risk == 80.5
+def test_a_databases_row_is_taken_and_a_masked_value_is_missing(site: Site) -> None:
+    row = {"hour": Decimal(1), "HR": Decimal("80.5"), "admission_date": date(2026, 1, 1)}
+    assert client_of(site).predict([row]).risk == 80.5
+    assert client_of(site).predict([row | {"HR": numpy.ma.masked}]).risk is None

@@ -10,6 +10,7 @@ import signal
 import subprocess
 import sys
 from pathlib import Path
+from types import SimpleNamespace
 
 import pandas
 import polars
@@ -96,12 +97,16 @@ def test_a_prediction_is_retried_only_briefly_unless_more_patience_is_asked_for(
     monkeypatch: pytest.MonkeyPatch, patience: float | None, expected: list[float]
 ) -> None:
     allowed: list[float] = []
-    monkeypatch.setattr(tamsin.client, "_polls", lambda seconds: allowed.append(seconds) or [])
+    slept: list[float] = []
+    clock = SimpleNamespace(monotonic=lambda: math.fsum(slept), sleep=slept.append)
+    monkeypatch.setattr("tamsin.connection.time", clock)
     site = tamsin.Client("https://127.0.0.1:1", token="none", patience=patience)
     for call in (lambda: site.predict([{"hour": 1, "HR": 92.0}]), site.status):
         with pytest.raises(tamsin.Unavailable):
             call()
-    assert allowed == expected
+        allowed.append(math.fsum(slept))
+        slept.clear()
+    assert allowed == pytest.approx(expected)
 
 
 @pytest.mark.parametrize("convert", [pandas.DataFrame, polars.DataFrame])

@@ -31,8 +31,8 @@ def listed_ids(ids: Iterable[str], name: str) -> list[str]:
 
 
 def plain(value: Any) -> Any:
-    """A cell of a frame as a value of Python's own. NaN, NaT and NA are None."""
-    if type(value).__name__ == "NAType" or value != value:  # noqa: PLR0124
+    """A cell of a frame as a value of Python's own. NaN, NaT, NA and a masked value are None."""
+    if type(value).__name__ in ("NAType", "MaskedConstant") or value != value:  # noqa: PLR0124
         return None
     # NumPy would give a bare count of nanoseconds for these.
     if type(value).__name__ in ("datetime64", "timedelta64"):
@@ -43,7 +43,7 @@ def plain(value: Any) -> Any:
 
 
 def stated(value: Any) -> Any:
-    """A field of a chart as JSON has it."""
+    """A field of a chart or of an hour as JSON has it."""
     value = plain(value)
     if isinstance(value, date):
         return value.isoformat()

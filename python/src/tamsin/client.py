@@ -20,7 +20,7 @@ from urllib.parse import quote, urlencode
 
 import requests
 
-from tamsin.arguments import listed, listed_ids, parts, plain, stated
+from tamsin.arguments import listed, listed_ids, parts, stated
 from tamsin.connection import CHECK_ONLY, POLL_SECONDS, Connection
 from tamsin.errors import ApprovalRequired, DraftsRefused, TamsinError, Unavailable
 from tamsin.frames import refuse_conflicts, table_of, whole_patients
@@ -344,7 +344,7 @@ class Client:
         """The risk at the last of one stay's hours, such as `[{"hour": 1, "HR": 92.0}]`. NaN is missing."""
         # JSON has no infinity. As text, the site leaves it out and warns of it.
         given = [
-            {name: plain(value) for name, value in hour.items()} for hour in listed(hours, "hours", "hour")
+            {name: stated(value) for name, value in hour.items()} for hour in listed(hours, "hours", "hour")
         ]
         known = [
             {

@@ -53,10 +53,19 @@ def _numbered_keys(table: Any, names: list[str]) -> Any:
 
     table = table.rename_columns([_heading(name) for name in table.column_names])
     try:
-        keys = {name: table[name].cast(pyarrow.large_string()) for name in names}
+        keys = {name: _as_text(table[name]) for name in names}
     except (KeyError, pyarrow.ArrowException):
         return None
     return pyarrow.table({**keys, "row": numpy.arange(len(table))})
+
+
+def _as_text(column: Any) -> Any:
+    """As a site reads it. Arrow would take a UUID's sixteen bytes for UTF-8."""
+    import pyarrow
+
+    if getattr(column.type, "extension_name", "") == "arrow.uuid":
+        return pyarrow.array((value and str(value) for value in column.to_pylist()), pyarrow.large_string())
+    return column.cast(pyarrow.large_string())
 
 
 def _heading(written: str) -> str:
