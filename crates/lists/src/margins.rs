@@ -43,6 +43,9 @@ pub struct Margins {
     /// How many lines have begun with their own number, counted from 0 and counted from 1.
     numbered: [u64; 2],
     first_groups: FirstGroups,
+    /// The first line, if it is a bare number, and the least such number between it and the last line.
+    first_number: Option<(u64, u64)>,
+    least_inner_number: Option<u64>,
     third_last: String,
     before_last: String,
     last: String,
@@ -80,6 +83,11 @@ impl Margins {
         if self.count == 2 && are_two_records(&self.before_last, &self.last, cell) {
             add_once(ListFault::new(self.last_line, RECORD), faults);
         }
+        if self.count == 0 {
+            self.first_number = cell.parse().ok().map(|number| (line, number));
+        } else if let (2.., Ok(number)) = (self.count, self.last.parse()) {
+            self.least_inner_number = self.least_inner_number.into_iter().chain([number]).min();
+        }
         self.count += 1;
         std::mem::swap(&mut self.third_last, &mut self.before_last);
         std::mem::swap(&mut self.before_last, &mut self.last);
@@ -94,6 +102,9 @@ impl Margins {
         let is_remark = is_phrase && looks_like_words(last) && !looks_like_words(above);
         let is_trailer = is_record(last, above, self.count)
             || (self.count > 2 && are_two_records(last, above, &self.third_last));
+        if let Some(line) = self.line_of_bare_count() {
+            add_once(ListFault::new(line, RECORD), faults);
+        }
         if let Some(line) = self.first_groups.line_of_row_number() {
             add_once(ListFault::new(line, ROW_NUMBER), faults);
         } else if self.count > 1 && (is_remark || is_trailer) {
@@ -101,6 +112,18 @@ impl Margins {
         } else if self.count >= COUNTED_LINES_MIN && self.numbered.contains(&self.count) {
             add_once(ListFault::new(self.last_line, ROW_NUMBER), faults);
         }
+    }
+
+    /// The first or last line, if it has only the count of the lines and no other id is nearly as low.
+    fn line_of_bare_count(&self) -> Option<u64> {
+        let last = self.last.parse().ok().map(|count| (self.last_line, count));
+        let is_count = |number: u64| number > 0 && counts(number, self.count);
+        let ends = self.first_number.into_iter().chain(last);
+        let (counted, others): (Vec<_>, Vec<_>) = ends.partition(|&(_, number)| is_count(number));
+        let others = others.iter().map(|&(_, number)| number);
+        let least = others.chain(self.least_inner_number).min()?;
+        let (line, _) = counted.last().filter(|_| least > 10 * self.count)?;
+        Some(*line)
     }
 }
 
@@ -134,8 +157,12 @@ impl FirstGroups {
     }
 }
 
+/// A record may count a list's `lines` with or without the header and the trailer.
+fn counts(number: u64, lines: u64) -> bool {
+    (lines.saturating_sub(2)..=lines).contains(&number)
+}
+
 /// Whether `cell` reads as a header or a trailer record, while its `neighbour` does not begin like it.
-/// A trailer may count the list's `lines`, with or without the header and itself.
 fn is_record(cell: &str, neighbour: &str, lines: u64) -> bool {
     let ((mark, rest), (other_mark, other_rest)) = (split_mark(cell), split_mark(neighbour));
     if cell.contains('|') || mark == other_mark {
@@ -143,7 +170,7 @@ fn is_record(cell: &str, neighbour: &str, lines: u64) -> bool {
     }
     let digits = rest.trim_start_matches(|c: char| !c.is_alphanumeric());
     let number = digits.parse::<u64>().ok();
-    let is_count = number.is_some_and(|count| (lines.saturating_sub(2)..=lines).contains(&count));
+    let is_count = number.is_some_and(|count| counts(count, lines));
     match mark.as_str() {
         _ if rest.contains('=') && number.is_some() && !neighbour.contains('=') => true,
         "h" => number.is_some() && is_date(digits),
@@ -199,6 +226,17 @@ mod tests {
         }
         margins.finish(&mut faults);
         !faults.is_empty()
+    }
+
+    #[test]
+    fn a_bare_count_of_rows_is_no_patient() {
+        assert!(is_refused(&["0100234", "0100567", "0100890", "0000003"]));
+        assert!(is_refused(&["3", "0100234", "0100567", "0100890"]));
+        assert!(is_refused(&["2", "0100234", "0100567", "2"]));
+        assert!(is_refused(&["0100234", "1"]));
+        assert!(!is_refused(&["0100234", "0100567", "0100890", "0000009"]));
+        assert!(!is_refused(&["0100234", "17", "0100890", "3"]));
+        assert!(!is_refused(&["1", "2", "3"]) && !is_refused(&["1"]));
     }
 
     #[test]

@@ -66,7 +66,7 @@ impl NotAnId {
             || (value.starts_with('#') && value.ends_with(['!', '?']))
         {
             Some(Self::Formula)
-        } else if value.starts_with('"') {
+        } else if value.starts_with('"') && value.ends_with('"') {
             Some(Self::Quoted)
         } else if value.contains(|c| ('０'..='９').contains(&c)) {
             Some(Self::FullWidth)

@@ -217,22 +217,26 @@ fn stays() -> impl Strategy<Value = Vec<Stay>> {
         prop::collection::vec(value, MEASUREMENTS.len()),
         any::<bool>(),
     );
-    prop::collection::btree_map("[a-zé,\" ]{1,9}", prop::collection::vec(hour, 1..5), 1..4)
-        .prop_map(|stays| {
-            let row = |(hour, (values, label)): (u32, (Vec<f32>, bool))| Row {
-                hour,
-                values: std::array::from_fn(|at| values.get(at).copied().unwrap_or(f32::NAN)),
-                label: Some(label),
-            };
-            let stay = |(id, rows): (String, Vec<_>)| Stay {
-                // The digits keep an id from being a null marker, such as `<na>`.
-                patient: PatientId::new(format!("<{id}1>")).unwrap(),
-                encounter: format!("{id}e1{id}"),
-                admitted: None,
-                rows: (0..).zip(rows).map(row).collect(),
-            };
-            stays.into_iter().map(stay).collect()
-        })
+    prop::collection::btree_map(
+        "[a-zé,][a-zé,\" ]{0,8}| [a-zé, ]{0,8}|\"[a-zé,\" ]{0,7}[a-zé,]",
+        prop::collection::vec(hour, 1..5),
+        1..4,
+    )
+    .prop_map(|stays| {
+        let row = |(hour, (values, label)): (u32, (Vec<f32>, bool))| Row {
+            hour,
+            values: std::array::from_fn(|at| values.get(at).copied().unwrap_or(f32::NAN)),
+            label: Some(label),
+        };
+        let stay = |(id, rows): (String, Vec<_>)| Stay {
+            // The digits keep an id from being a null marker, such as `<na>`.
+            patient: PatientId::new(format!("<{id}1>")).unwrap(),
+            encounter: format!("{id}e1{id}"),
+            admitted: None,
+            rows: (0..).zip(rows).map(row).collect(),
+        };
+        stays.into_iter().map(stay).collect()
+    })
 }
 
 #[test]
