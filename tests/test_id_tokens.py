@@ -24,7 +24,7 @@ KEYS = {
 
 
 class Provider(ThreadingHTTPServer):
-    """Hands out whatever `token` is, and publishes `key`."""
+    """Hands out whatever `token` is, and publishes `key` twice. Its unused fields have odd forms."""
 
     def __init__(self) -> None:
         super().__init__(("127.0.0.1", 0), Answer)
@@ -50,12 +50,15 @@ class Answer(BaseHTTPRequestHandler):
             "response_types_supported": ["code"],
             "subject_types_supported": ["public"],
             "id_token_signing_alg_values_supported": self.server.algorithms,
+            "service_documentation": "",
+            "claims_parameter_supported": "false",
         }
-        self.answer({"keys": [self.server.key]} if self.path == "/keys" else metadata)
+        self.answer({"keys": [self.server.key] * 2} if self.path == "/keys" else metadata)
 
     def do_POST(self) -> None:
         self.rfile.read(int(self.headers["Content-Length"]))
-        self.answer({"access_token": "unused", "token_type": "Bearer", "id_token": self.server.token})
+        unused = {"access_token": "unused", "token_type": "Bearer", "scope": ["openid"]}
+        self.answer(unused | {"id_token": self.server.token})
 
 
 @pytest.fixture
@@ -103,6 +106,7 @@ def signed(algorithm: str, changes: dict, key: jwk.Key | None = None) -> Callabl
 
 def test_claims_that_the_site_does_not_use_may_have_any_form(net: Federation, provider: Provider) -> None:
     for changes, outcome in [
+        ({"nbf": int(time.time())}, "oidc:ann"),
         ({"amr": "pwd"}, "oidc:ann"),
         ({"address": "1 High Street"}, "oidc:ann"),
         ({"sub": 40172}, "oidc:40172"),
@@ -138,6 +142,7 @@ def test_each_algorithm_admits_only_a_sound_token(
         "another issuer": signed(algorithm, {"iss": "https://elsewhere.example"}),
         "another audience": signed(algorithm, {"aud": "payroll"}),
         "another nonce": signed(algorithm, {"nonce": "replayed"}),
+        "not valid yet": signed(algorithm, {"nbf": int(time.time()) + 3000}),
         "expired": signed(algorithm, {"exp": int(time.time()) - 1}),
     }.items():
         assert sign_in(net, provider, forgery) == "unconfirmed", name

@@ -5,6 +5,8 @@
 //! the header, the issuer, the audience, the expiry and the nonce, and chooses the key. The signature
 //! is then checked with that key, over the token as it came.
 
+use std::time::{Duration, SystemTime};
+
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use openidconnect::core::{
     CoreIdToken, CoreIdTokenClaims, CoreIdTokenVerifier, CoreJsonWebKey, CoreJwsSigningAlgorithm,
@@ -17,6 +19,8 @@ use serde_json::{Map, Value};
 use crate::outbound::causes;
 
 const CHECKED_CLAIMS: [&str; 7] = ["iss", "aud", "azp", "sub", "exp", "iat", "nonce"];
+/// How far the provider's clock may be ahead.
+const CLOCK_SLACK: Duration = Duration::from_secs(300);
 const MALFORMED: &str = "its ID token is malformed";
 
 /// What a token must agree with.
@@ -70,6 +74,15 @@ pub fn verify(token: &str, expected: &Expected) -> Result<Value, String> {
         let cause = "its ID token may have been issued to another client: `azp` must be this \
                      site's client_id, and must be present if there are further audiences";
         return Err(cause.into());
+    }
+    let latest_start =
+        (SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default() + CLOCK_SLACK).as_secs_f64();
+    let has_begun = |start: &Value| start.as_f64().is_some_and(|start| start <= latest_start);
+    if !claims
+        .get("nbf")
+        .is_none_or(|start| start.is_null() || has_begun(start))
+    {
+        return Err("its ID token is not valid yet, by its `nbf`; check both clocks".into());
     }
     Ok(claims.into())
 }

@@ -12,6 +12,7 @@ use std::time::Duration;
 use axum::http;
 use futures_util::future::BoxFuture;
 use http_body_util::{BodyExt, Limited};
+use itertools::Itertools;
 use openidconnect::core::{
     CoreAuthenticationFlow, CoreClient, CoreClientAuthMethod, CoreProviderMetadata,
 };
@@ -21,7 +22,7 @@ use openidconnect::{
     PkceCodeChallenge, PkceCodeVerifier, RedirectUrl, RequestTokenError, Scope,
 };
 use reqwest::Url;
-use serde_json::Value;
+use serde_json::{Map, Value};
 use tamsin_node::Oidc;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
@@ -30,6 +31,21 @@ use super::attempt::Attempt;
 use super::failure::Failure;
 use super::id_token::{self, Expected};
 use crate::outbound::{self, causes};
+
+/// What the site or the library needs of the provider's metadata and of its set of keys.
+const DISCOVERED_FIELDS: [&str; 9] = [
+    "issuer",
+    "authorization_endpoint",
+    "token_endpoint",
+    "jwks_uri",
+    "response_types_supported",
+    "subject_types_supported",
+    "id_token_signing_alg_values_supported",
+    "token_endpoint_auth_methods_supported",
+    "keys",
+];
+/// The same of its reply to a code.
+const EXCHANGED_FIELDS: [&str; 4] = ["access_token", "token_type", "error", "error_description"];
 
 /// Anybody can make the site call its provider, so the calls are few at a time and small.
 const CALLS_MAX: usize = 16;
@@ -171,13 +187,35 @@ impl<'a> AsyncHttpClient<'a> for Provider {
     type Future = BoxFuture<'a, io::Result<HttpResponse>>;
 
     fn call(&'a self, request: HttpRequest) -> Self::Future {
-        Box::pin(self.send(request))
+        Box::pin(async {
+            let reply = self.send(request).await?;
+            Ok(showing_only(&DISCOVERED_FIELDS, reply, |fields| {
+                if let Some(Value::Array(keys)) = fields.get_mut("keys") {
+                    *keys = keys.drain(..).unique_by(Value::to_string).collect();
+                }
+            }))
+        })
     }
 }
 
-/// The call that redeems a code. It keeps two fields of the reply from the library, which would refuse
-/// some providers' forms of them: the ID token, and the lifetime of the access token, which the site
-/// does not use.
+/// The library refuses a whole reply for one field in a form that it does not expect. So it is shown
+/// only the `used` fields, after `look` has had all of them.
+fn showing_only(
+    used: &[&str],
+    reply: HttpResponse,
+    look: impl FnOnce(&mut Map<String, Value>),
+) -> HttpResponse {
+    reply.map(|body| match serde_json::from_slice(&body) {
+        Ok(Value::Object(mut fields)) => {
+            look(&mut fields);
+            fields.retain(|name, _| used.contains(&name.as_str()));
+            Value::Object(fields).to_string().into_bytes()
+        }
+        _ => body,
+    })
+}
+
+/// The call that redeems a code. It keeps the ID token from the library, for [`id_token`] to judge.
 struct Exchange<'a> {
     provider: &'a Provider,
     id_token: OnceLock<String>,
@@ -190,15 +228,10 @@ impl<'a> AsyncHttpClient<'a> for Exchange<'_> {
     fn call(&'a self, request: HttpRequest) -> Self::Future {
         Box::pin(async {
             let reply = self.provider.send(request).await?;
-            Ok(reply.map(|body| match serde_json::from_slice(&body) {
-                Ok(Value::Object(mut fields)) => {
-                    fields.remove("expires_in");
-                    if let Some(Value::String(token)) = fields.remove("id_token") {
-                        _ = self.id_token.set(token);
-                    }
-                    Value::Object(fields).to_string().into_bytes()
+            Ok(showing_only(&EXCHANGED_FIELDS, reply, |fields| {
+                if let Some(Value::String(token)) = fields.remove("id_token") {
+                    _ = self.id_token.set(token);
                 }
-                _ => body,
             }))
         })
     }
