@@ -270,4 +270,4 @@ After 58204880 we stopped patching four designs whose fixes kept breeding bugs. 
 
 ## Bugs
 
-[The list of bugs](bugs/README.md) has a page for each, and [the reviews](reviews/README.md) say how most were found. The open ones are in [the known issues](../docs/known-issues.md).
+[The list of bugs](bugs/README.md) has a page for each, and [the reviews](reviews/README.md) say how most were found. The open ones are in [the known issues](../README.md#known-issues).

@@ -4,7 +4,7 @@ There is one page for each bug: how it showed, its cause, the fix and its test, 
 
 ## Open
 
-These are among the [known issues](../../docs/known-issues.md) and the [limits](../../docs/limits.md). Most are fixed in part, and their pages say what remains.
+These are among the [known issues](../../README.md#known-issues) and the [limits](../../docs/limits.md). Most are fixed in part, and their pages say what remains.
 
 - [A restored, removed hospital never rejoins a recovered ledger](restored_removed_hospital_never_rejoins.md)
 - [An erased patient's date of birth can be guessed](erased_patients_date_of_birth_can_be_guessed.md)

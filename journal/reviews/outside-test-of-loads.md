@@ -10,7 +10,7 @@ The commit "Say what a successor's long list of stays costs" was tested on real 
 | A tag whose system speaks of deletion and whose code is `true` was passed over, so the value stayed stored. | Fixed with it. |
 | A whole stay without a time changed labels that a dated load had written, both on `/v1/stays` and from an export without a manifest. Only values were guarded, against promise 64. | Fixed. |
 | A CSV file that Databricks had overwritten or never committed was loaded if it was named, as by `part-*`. Only Parquet files were checked. | Fixed. |
-| A series without manifests is refused at its first load after the upgrade, if that corrects a corrected value again. | [Known](../../docs/known-issues.md). Nothing but the count of versions proves such a series newer, and the redesign took that count out. |
+| A series without manifests is refused at its first load after the upgrade, if that corrects a corrected value again. | [Known](../../README.md#known-issues). Nothing but the count of versions proves such a series newer, and the redesign took that count out. |
 | A full export that lists a deleted Observation exits with 4. | Known. |
 
 Four things were seen and left, since each may be what the sender means:

@@ -23,7 +23,7 @@ The two rules about discharges err towards keeping a patient on the page. If an 
 
 ## What the test left open
 
-The third of these is in [the known issues](../../docs/known-issues.md). The first two were mended afterwards, and those mends have had no outside test.
+The third of these is in [the known issues](../../README.md#known-issues). The first two were mended afterwards, and those mends have had no outside test.
 The ward now remembers when each bed's monitor last sent, and warns a patient whose arrival is dated before that; the result itself stays out. It also remembers the time of each source's newest blank, and reads the file again for a value that is no newer.
 
 - A monitor's result without an id is not given to a patient whose transfer to that bed is entered after it. To mend that, the ward must keep results by bed as well as by patient, and a patient would then be in more than one file.

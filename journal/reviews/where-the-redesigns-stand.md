@@ -6,7 +6,7 @@ After 58204880 we set out to end every known bug that loses data or answers wron
 
 | aim | result |
 |---|---|
-| The listed bugs of identity, restores, loads and members pass as ordinary tests | They do. A stay under two patients and a misspelt id need a hospital's word first, and are [limits](../../docs/limits.md) without it. Five new or remaining bugs are in [the known issues](../../docs/known-issues.md). |
+| The listed bugs of identity, restores, loads and members pass as ordinary tests | They do. A stay under two patients and a misspelt id need a hospital's word first, and are [limits](../../docs/limits.md) without it. Five new or remaining bugs are in [the known issues](../../README.md#known-issues). |
 | Under 3% of requests need a person | Met by national number, at 42 of 2,000 also with readmissions. **Missed by record number with readmissions,** at 102 ([why](../decisions/three-rules-of-identity.md#what-it-costs)). |
 | Less live code for identity | About 1,040 lines fewer, and 1,870 are in `state/legacy/`. The source as a whole grew by about 9,000 lines. |
 | A trail never writes to the ledger | Met. **The price is a regression:** if only an earlier release's trails are left, an undone merge comes back ([the test](outside-test-of-restores.md)). |

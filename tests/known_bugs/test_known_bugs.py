@@ -44,7 +44,7 @@ def test_fixed_bug(script: Path) -> None:
     assert done.returncode == 0, done.stdout + done.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=BugShown, reason="an open bug; see docs/known-issues.md")
+@pytest.mark.xfail(strict=True, raises=BugShown, reason="an open bug; see the README's known issues")
 @pytest.mark.parametrize("script", SCRIPTS, ids=lambda script: script.stem)
 def test_known_bug(script: Path) -> None:
     for _ in range(TRIES):
@@ -57,11 +57,6 @@ def test_known_bug(script: Path) -> None:
 
 
 def test_each_open_bug_is_among_the_known_issues_or_the_limits() -> None:
-    pages = "".join((ROOT / "docs" / name).read_text() for name in ("known-issues.md", "limits.md"))
-    linked = re.findall(r"\(\.\./(tests/known_bugs/\w+/\w+\.py)\)", pages)
+    pages = "".join((ROOT / name).read_text() for name in ("README.md", "docs/limits.md"))
+    linked = re.findall(r"\((?:\.\./)?(tests/known_bugs/\w+/\w+\.py)\)", pages)
     assert set(linked) == {str(script.relative_to(ROOT)) for script in SCRIPTS}
-
-
-def test_the_readme_counts_the_bugs_that_lose_data_or_answer_wrongly() -> None:
-    count = (ROOT / "docs/known-issues.md").read_text().count("\n| **wrong** |")
-    assert f"(docs/known-issues.md), {count or 'none'} can lose data" in (ROOT / "README.md").read_text()

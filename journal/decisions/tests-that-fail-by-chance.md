@@ -1,0 +1,32 @@
+# How do 3,200 tests pass every time?
+
+Three of four landings in a row were refused by the checks. The last had passed all of them, and then failed one test on the same code. At one failure in 2,000 for each test, most runs fail, so we removed causes by kind and added no retries.
+
+## A thread that decides the names of files
+
+`a_database_with_a_damaged_missing_or_foreign_file_is_passed_over` copies a file from one database over the file of the same name in another. An outside review guessed that the name depends on whether the merging thread runs between two commits.
+We confirmed that by delaying the second database's thread for three seconds. The test then failed with the `NotFound` that had refused the landing. Unforced, 3 of 64 copies had failed beside 40 busy loops.
+
+In the hub's own tests the database now has no thread, and merges to rest after each commit. Two tests lost their allowances for the thread, and are stricter: one compares all files, and one demands that no merge is left without waiting.
+Joining the thread would not have been enough, since the race is between the commits. The thread still runs in every test of whole processes. The product never pairs the names of two databases, so it had no such fault.
+
+## Keys that decide who is where
+
+Each federation drew random keys, which decide every patient's shard and who is held out. One test had failed once in 160 runs for that reason.
+
+| option | verdict |
+|---|---|
+| Found each test's federation as the twin of a stored one | A twin needs a real original with as many sites, and all of a test's federations would share their keys. Tests of foreign folders need them to differ. |
+| Have `init` read a seed from the environment | A variable can leak into a real founding, whose pseudonyms anybody could then undo. |
+| **A hidden flag, `--insecure-test-keys`** | Chosen. The test's harness derives it from the test's name, the count of its federations and `TAMSIN_TEST_SEED`. |
+
+`scripts/test` gives the property tests the same seed. It is 0, which was chosen before any run. The scripts in `tests/known_bugs` still draw their keys.
+
+## Stopwatches
+
+Three tests of the leader guard against work that grows with a square, by a limit of 3 or 20 s on the clock. One took over 2 s on a busy machine. They keep their limits and workloads, and now count the processor's time if that is shorter.
+That is still a measure of time. A count of the rows that a step reads would be exact, and should replace it once the leader has a budget of work.
+
+## What is left
+
+We did not change the limits of these fault tests, and have no condition to put in their place yet: the election within 5 s in `crates/ledger/tests/ledger/faults.rs`, the 8 s in `slow_clients.rs`, the 500 ms in `authors.rs`, and the leases of 1 s in `leases.rs`.
