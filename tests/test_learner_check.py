@@ -1,5 +1,6 @@
 """`tamsin learner check` passes the example, and catches each way in which we spoil it."""
 
+import hashlib
 import json
 import os
 import subprocess
@@ -152,6 +153,24 @@ def test_the_package_has_the_fingerprint_that_the_model_specs_of_9c4fe45_pin(tmp
     (tmp_path / "net.py").write_text("")
     pinned = "8dcde9350d21798cccaca50cd8f7cf781914fbdb63a04fd3e0e8f13d6595a11a"
     assert fingerprint(tmp_path / "net.py")["tamsin"] == pinned
+
+
+def test_a_worker_pins_modules_on_a_path_that_the_learner_adds_and_runs_them_as_pinned(tmp_path: Path) -> None:
+    (tmp_path / "team").mkdir()
+    (settings := tmp_path / "team/settings.py").write_text("BATCH = 512")
+    (tmp_path / "net.py").write_text(
+        "import sys\nsys.path.insert(0, 'team')\ndef train():\n    import settings\n    return settings.BATCH"
+    )
+    worker = f"""
+from pathlib import Path
+from tamsin.fingerprint import pinning
+with pinning(Path("net.py").resolve()) as found:
+    import net
+Path({str(settings)!r}).write_text("BATCH = 2048")
+print(found["settings.py"], net.train())
+"""
+    said = subprocess.check_output([sys.executable, "-c", worker], cwd=tmp_path, text=True)
+    assert said.split() == [hashlib.sha256(b"BATCH = 512").hexdigest(), "512"]
 
 
 def test_the_fingerprint_covers_your_modules_elsewhere_on_the_path(tmp_path, monkeypatch):

@@ -4,12 +4,15 @@ Weights and other data are pinned by their effect instead: see crates/worker/src
 """
 
 import ast
+import contextlib
 import functools
 import hashlib
 import importlib.metadata
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
 from pathlib import Path
+from types import CodeType, ModuleType
 
 # The parts of this package that decide what a checkpoint holds.
 _OWN_FILES = [
@@ -26,7 +29,7 @@ _OWN_FILES = [
 # every federation that upgrades. After a change that alters no sound checkpoint, the new hash goes here, and stands
 # for the first that was released.
 _TRAINS_ALIKE = {
-    "0bd36f7281edbf7e23988943768b3475f23166a82a4abc62018c322843f1e81c": (
+    "824f644c8876826e5f7bdf0fa6cf43386b9ae88e4d10621be153a5a11c8a2f80": (
         "8dcde9350d21798cccaca50cd8f7cf781914fbdb63a04fd3e0e8f13d6595a11a"
     ),
     "9c4b0d2a03c5f4526881e057184ae90e2924e38456f9e746c926324f72a33afe": (
@@ -41,6 +44,10 @@ _OWN_IMPORTS = {
 }
 # Modules that are pinned like libraries, so that a change to one stops only the learners that use it.
 _OWN_LIBRARIES = {"tamsin.sklearn": ["onnx_ml.py", "rounding.py", "sklearn.py"]}
+_LIBRARY_FOLDERS = {"site-packages", "dist-packages"}
+
+# The text of each module of your own, as this process has hashed it.
+_pinned: dict[Path, bytes] = {}
 
 
 def fingerprint(file: Path) -> dict[str, str]:
@@ -57,17 +64,23 @@ def fingerprint(file: Path) -> dict[str, str]:
 
 def code_of(file: Path) -> tuple[dict[str, bytes], set[str]]:
     """The text of `file` and of the modules of your own that it imports, and the libraries that they use."""
+    files, libraries = files_of(file)
+    return {name: _read(path) for name, path in files.items()}, libraries
+
+
+def files_of(file: Path) -> tuple[dict[str, Path], set[str]]:
+    """The same with each module's path in place of its text."""
     # A version says nothing of a module that lies elsewhere, on PYTHONPATH or installed for editing.
-    elsewhere = [path for path in map(Path, sys.path) if path.name not in ("site-packages", "dist-packages")]
-    sources: dict[str, bytes] = {}
+    elsewhere = [path for path in map(Path, sys.path) if path.name not in _LIBRARY_FOLDERS]
+    sources: dict[str, Path] = {}
     libraries = {"numpy"}
     pending = [(file.name, file)]
     while pending:
         name, source = pending.pop()
         if name in sources:
             continue
-        sources[name] = source.read_bytes()
-        for module in _imports(sources[name]):
+        sources[name] = source
+        for module in _imports(_read(source)):
             top = module.partition(".")[0]
             is_provided = top == "tamsin" or top in sys.stdlib_module_names
             if own := _find(top, [file.parent] if is_provided else [file.parent, *elsewhere]):
@@ -75,6 +88,53 @@ def code_of(file: Path) -> tuple[dict[str, bytes], set[str]]:
             else:
                 libraries |= _OWN_IMPORTS.get(module, {top})
     return sources, libraries
+
+
+def _read(path: Path) -> bytes:
+    return _pinned[place] if (place := path.resolve()) in _pinned else path.read_bytes()
+
+
+@contextlib.contextmanager
+def pinning(file: Path) -> Iterator[dict[str, str]]:
+    """Import the learner within this. It gives the fingerprint, which is whole at the end.
+
+    From then on this process imports your modules as they were hashed, even if `train` imports one after an edit.
+    """
+    found: dict[str, str] = {}
+    folders = list(sys.path)
+    sys.meta_path.insert(sys.meta_path.index(PathFinder), _PinnedFinder)
+    _pin(file, found)
+    yield found
+    # The learner may have added a folder of your modules. What libraries add lies among themselves.
+    whole = list(sys.path)
+    added = [path for path in whole if path not in folders and _LIBRARY_FOLDERS.isdisjoint(Path(path).parts)]
+    if set(added) - {str(file.parent)}:
+        sys.path[:] = folders + added
+        try:
+            _pin(file, found)
+        finally:
+            sys.path[:] = whole
+
+
+def _pin(file: Path, found: dict[str, str]) -> None:
+    _pinned.update({path.resolve(): _read(path) for path in files_of(file)[0].values()})
+    found |= fingerprint(file)
+
+
+class _PinnedFinder:
+    @staticmethod
+    def find_spec(
+        name: str, path: Sequence[str] | None, target: ModuleType | None = None
+    ) -> ModuleSpec | None:
+        spec = PathFinder.find_spec(name, path, target)
+        if spec and spec.origin and Path(spec.origin).resolve() in _pinned:
+            spec.loader = _PinnedLoader(name, spec.origin)
+        return spec
+
+
+class _PinnedLoader(SourceFileLoader):
+    def get_code(self, fullname: str) -> CodeType:
+        return compile(_pinned[Path(self.path).resolve()], self.path, "exec", dont_inherit=True)
 
 
 def _find(module: str, folders: list[Path]) -> list[tuple[str, Path]]:

@@ -29,7 +29,7 @@ from tamsin.export import (
     is_typical_of_records,
     withheld,
 )
-from tamsin.fingerprint import fingerprint
+from tamsin.fingerprint import pinning
 from tamsin.learner import Learner, Slice
 from tamsin.libraries import import_ahead
 from tamsin.shard import Shard
@@ -81,8 +81,9 @@ def main() -> None:
     requests = os.fdopen(os.dup(0), "rb", buffering=0)
     os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
     keep_from_forks([requests.fileno(), output.fileno()])
-    identity: dict[str, Any] = {"name": file.stem, "fingerprint": fingerprint(file)}
-    kind = load(file)
+    with pinning(file) as fingerprint:
+        kind = load(file)
+    identity: dict[str, Any] = {"name": file.stem, "fingerprint": fingerprint}
     use_threads(kind.threads)
     identity |= {"shared": kind.shared, "monotone": kind.monotone}
     identity |= {"layout": {"shards": kind.shards, "slices": kind.slices}}
