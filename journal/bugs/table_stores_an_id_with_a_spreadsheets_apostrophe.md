@@ -2,7 +2,7 @@
 
 **Found by** an outside test of clients.
 
-**How it showed.** A table with `'0070012` loaded without a remark. The erasure of 0070012 then completed as `not_found`, and her records stayed in the model. Full-width digits and literal quotation marks did the same.
+**How it showed.** A table with `'0070012` loaded without a remark. The erasure of 0070012 then completed as `not_found`, and her records stayed in the model. Full-width digits and literal quotation marks did the same, and a second outside test added `b'0070012'`, which pandas writes for a column of bytes.
 
 **The cause.** Lists had rules of their own on top of the check that all doors share.
 

@@ -37,7 +37,7 @@ pub enum NotAnId {
     Rewritten,
     /// Such as `#REF!`, `="0123"` or `'0123`.
     Formula,
-    /// Such as `"0123"`, which was quoted once too often.
+    /// Such as `"0123"`, which was quoted once too often, or `b'0123'`, as Python prints bytes.
     Quoted,
     /// It has digits such as `０`.
     FullWidth,
@@ -66,7 +66,7 @@ impl NotAnId {
             || (value.starts_with('#') && value.ends_with(['!', '?']))
         {
             Some(Self::Formula)
-        } else if value.starts_with('"') && value.ends_with('"') {
+        } else if is_quoted(value) {
             Some(Self::Quoted)
         } else if value.contains(|c| ('０'..='９').contains(&c)) {
             Some(Self::FullWidth)
@@ -168,6 +168,12 @@ fn is_word_for_nobody(value: &str) -> bool {
         || words.any(|word| word.eq_ignore_ascii_case(&letters))
 }
 
+fn is_quoted(value: &str) -> bool {
+    let value = value.strip_prefix("b'").map_or(value, |_| &value[1..]);
+    let is_between = |mark| value.starts_with(mark) && value.ends_with(mark);
+    ['"', '\''].into_iter().any(is_between)
+}
+
 fn is_masked(value: &str) -> bool {
     let is_part_of_number = |byte: u8| byte.is_ascii_digit() || b"xX-./ ".contains(&byte);
     let is_crossed_out = value.len() <= MASKED_BYTES_MAX
@@ -255,7 +261,7 @@ mod tests {
             r#"#REF! #NAME? ="0123" =0123 '0123"#,
             Some(NotAnId::Formula),
         );
-        check(r#""0123""#, Some(NotAnId::Quoted));
+        check(r#""0123" b'0123'"#, Some(NotAnId::Quoted));
         check("０１２ A１", Some(NotAnId::FullWidth));
         check("01\u{200b}23 M\u{fffd}1", Some(NotAnId::Garbled));
         check("0 000-00-0000 999-99-9999 -1 -99", Some(NotAnId::Filler));
