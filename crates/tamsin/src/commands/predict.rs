@@ -41,6 +41,13 @@ pub struct Args {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> Result<()> {
     let site = args.target.any_site().await?;
+    if args.target.sites()?.len() > 1 {
+        // Members that stay at home give each hospital its own risks under one version.
+        eprintln!(
+            "Asking {}. Another hospital's risks can differ.",
+            site.name()
+        );
+    }
     let site = retry(PATIENCE, || site.with_further_columns()).await?;
     let body = match &args.file {
         None => io::read_to_string(io::stdin())?.into_bytes(),

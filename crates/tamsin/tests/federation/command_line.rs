@@ -40,6 +40,8 @@ async fn from_synthetic_records_to_a_verified_certificate() -> Result<()> {
     ))
     .json();
     assert_eq!(prediction["model_version"], version.to_string());
+    let said = run("predict federation stay.json").err;
+    assert!(said.starts_with("Asking site-1."), "{said}");
     assert!(prediction["drivers"][0]["measurement"].is_string());
     let table = run("predict federation/site-1 records/held-out.parquet").succeeds();
     assert!(table.starts_with(
