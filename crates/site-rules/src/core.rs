@@ -16,6 +16,7 @@ use super::exchange::Exchange;
 use super::holdings::Holdings;
 use super::interface::{ClientRequest, Disk, Outcome, Output, Settings, Trouble, Verdict};
 use super::memory::{Memory, Note};
+use super::replacement::Replacement;
 use super::serving::Serving;
 use super::trail_check::TrailCheck;
 use super::versions::Versions;
@@ -48,6 +49,7 @@ pub(super) struct Core {
     pub(super) losses_saved: bool,
     /// How many of its [`Output::Compare`]s have yet to be answered.
     pub(super) comparisons: u32,
+    pub(super) replacement: Replacement,
     pub(super) serving: Serving,
     pub(super) exchange: Exchange,
     pub(super) versions: Versions,

@@ -131,6 +131,8 @@ pub enum Output {
     Send(ToHub),
     /// Closes that link.
     Hangup,
+    /// Ends the process at once, and starts a new one. Another process has run as this site meanwhile.
+    StartAgain,
     /// Sends a message to the hub of this number, which does not lead.
     SendTo(u8, ToHub),
     /// Ends a client request.

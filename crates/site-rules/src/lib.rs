@@ -17,6 +17,7 @@ mod interface;
 mod leaving;
 mod memory;
 mod recovery;
+mod replacement;
 mod reports;
 mod reprieves;
 mod requests;
@@ -105,6 +106,7 @@ impl Site {
             unenrolling: Default::default(),
             losses_saved: true,
             comparisons: 0,
+            replacement: Default::default(),
             serving: Serving::default(),
             exchange: Exchange::default(),
             versions: Versions::default(),
@@ -248,6 +250,12 @@ impl Site {
             (Link::Greeted, ToSite::RosterPart(listings)) => {
                 self.expected_roster.receive(listings);
                 return self.core.send(ToHub::RosterPartReceived);
+            }
+            (Link::Greeted, ToSite::Welcome(welcome))
+                if self.core.learns_of_replacement(&welcome) =>
+            {
+                self.core.outputs.push(Output::StartAgain);
+                Err(None)
             }
             (Link::Greeted, ToSite::Welcome(welcome)) => {
                 let expected = std::mem::take(&mut self.expected_roster);

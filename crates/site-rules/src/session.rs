@@ -183,6 +183,7 @@ impl Session {
                 watermark,
                 hubs_voting,
             } => {
+                core.replacement.has_joined = true;
                 (core.hubs_voting, core.trouble) = (hubs_voting, None);
                 self.lease_trouble = None;
                 core.give_long_lists_time(now);

@@ -355,6 +355,7 @@ impl Driver {
                     }
                 }
                 Output::Hangup => self.hang_up(),
+                Output::StartAgain => crate::stopping::start_again(),
                 Output::SendTo(hub, message) => self.send_to_follower(hub, message),
                 Output::Finish(id, outcome) => {
                     _ = self.waiters.remove(&id).map(|waiter| waiter.send(outcome))

@@ -1,5 +1,7 @@
-//! A clean stop, which gives up the lease so that no erasure waits for it.
+//! A clean stop, which gives up the lease so that no erasure waits for it, and a fresh start.
 
+use std::os::unix::process::CommandExt;
+use std::process::Command;
 use std::time::Duration;
 
 use tamsin_site_rules::Leaving;
@@ -40,4 +42,20 @@ impl Site {
         }
         Ok(())
     }
+}
+
+/// Replaces this process with a new one of the same command line. To the site's files that is a crash.
+pub(crate) fn start_again() -> ! {
+    tracing::error!(
+        "another process has run as this site, so this one starts again and checks its disk; if the other \
+         still runs, stop one of them for good"
+    );
+    let error = match std::env::current_exe() {
+        Ok(program) => Command::new(program)
+            .args(std::env::args_os().skip(1))
+            .exec(),
+        Err(error) => error,
+    };
+    tracing::error!(%error, "cannot start again; start this site anew");
+    std::process::exit(1)
 }

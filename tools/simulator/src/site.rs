@@ -523,6 +523,7 @@ impl SiteProcess {
                 pseudonyms,
                 handover_ms,
             } => self.engine.erase(disk, batch, pseudonyms, handover_ms),
+            Output::StartAgain => unreachable!("a simulated site has one process at a time"),
             Output::Compare(patients) => {
                 self.soon(env, env.scenario.brief_work_ms, Input::Compare(patients))
             }

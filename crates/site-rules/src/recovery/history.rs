@@ -21,7 +21,7 @@ pub(crate) struct History {
     endorsed: bool,
 }
 
-fn extends(old: Option<Head>, new: SignedHead, proof: &[Hash]) -> bool {
+pub(crate) fn extends(old: Option<Head>, new: SignedHead, proof: &[Hash]) -> bool {
     old.is_none_or(|old| {
         old.watermark <= new.head.watermark
             && old.epoch <= new.head.epoch

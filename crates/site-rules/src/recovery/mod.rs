@@ -13,7 +13,7 @@ use tamsin_protocol::{
 };
 use tamsin_transparency::Roster;
 
-pub(super) use self::history::History;
+pub(super) use self::history::{History, extends};
 pub(super) use self::restoring::Restoring;
 use super::core::Core;
 use super::interface::{ClientRequest, Outcome, Recalled, Trouble, Verdict};
