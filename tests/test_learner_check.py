@@ -173,6 +173,22 @@ print(found["settings.py"], net.train())
     assert said.split() == [hashlib.sha256(b"BATCH = 512").hexdigest(), "512"]
 
 
+def test_a_worker_pins_the_module_that_was_imported_and_not_one_of_the_same_name(tmp_path: Path) -> None:
+    (tmp_path / "team").mkdir()
+    (tmp_path / "team/settings.py").write_text("BATCH = 512")
+    (tmp_path / "settings.py").write_text("BATCH = 1")
+    (tmp_path / "net.py").write_text("import sys\nsys.path.insert(0, 'team')\nimport settings\nsys.path.pop(0)")
+    worker = """
+from pathlib import Path
+from tamsin.fingerprint import pinning
+with pinning(Path("net.py").resolve()) as found:
+    import net
+print(found["settings.py"])
+"""
+    said = subprocess.check_output([sys.executable, "-c", worker], cwd=tmp_path, text=True)
+    assert said.strip() == hashlib.sha256(b"BATCH = 512").hexdigest()
+
+
 def test_the_fingerprint_covers_your_modules_elsewhere_on_the_path(tmp_path, monkeypatch):
     (tmp_path / "net.py").write_text("import shared_layers")
     (tmp_path / "lib").mkdir()

@@ -90,3 +90,5 @@ def test_no_door_takes_an_id_in_disguise(federation: Callable[..., Federation], 
             site.erase([spelling])
         assert net.call("site-1", "/v1/links", json={"links": [[spelling, "anna"]]}).status_code == 422
     assert net.persist("site-1", "/v1/status")["records"] == 0
+    # A feed that had to respell its encounters would bring erased stays back.
+    assert site.load(table.assign(patient_id="anna", encounter_id="'55501")).stored == 1

@@ -3,10 +3,11 @@
 import shutil
 import signal
 from collections.abc import Callable
+from pathlib import Path
 
 import requests
 from browsing import token_of
-from federation import Federation, eventually, free_ports
+from federation import TAMSIN, Federation, eventually, free_ports
 
 
 def stand_in_for_site_1(net: Federation) -> None:
@@ -17,7 +18,12 @@ def stand_in_for_site_1(net: Federation) -> None:
     settings = net.folder / "copy/site.toml"
     settings.write_text(settings.read_text().replace(f":{old}", f":{port}"))
     net.nodes["copy"] = net.nodes["site-1"] | {"url": f"https://127.0.0.1:{port}"}
+    # The program's file is then replaced, as an upgrade does before any node is restarted.
+    program = shutil.copy(TAMSIN, net.folder / "program")
+    net.wrapper = ("sh", "-c", 'shift && exec "$0" "$@"', str(program))
     net.start("site-1").settle()
+    net.wrapper = ()
+    Path(program).unlink()
     net.processes["site-1"].send_signal(signal.SIGSTOP)
     net.sites.append("copy")
     net.start("copy")

@@ -31,6 +31,9 @@ def test_the_release_is_the_same_wherever_it_is_told(federation: Callable[..., F
     for node in net.nodes:
         assert series in eventually(lambda: net.call(node, "/metrics")).text
     eventually(lambda: f"release   {release}" in status(net).stdout)
+    # Release 0718e156 reads format 4, and must refuse a folder on which this one has run.
+    marks = (net.folder / "site-1/data").glob("written-by-*-format-*")
+    assert max(int(mark.name.rpartition("-")[2]) for mark in marks) > 4
 
 
 def test_a_site_says_when_it_loses_its_hub_and_when_that_is_over(

@@ -9,6 +9,7 @@ import subprocess
 import threading
 import time
 from collections.abc import Callable, Iterator
+from datetime import datetime, timedelta
 from email.utils import formatdate
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -135,3 +136,11 @@ def test_a_notice_that_hangs_holds_up_no_other_kind(
         eventually(lambda: waiting() == {"erasure.complete", "erasure.at_risk"})
     finally:
         over.set()
+
+
+def test_a_notice_that_has_waited_tells_of_the_present(net: Federation, receiver: Receiver) -> None:
+    receiver.rule = lambda body: (204, {}) if receiver.deliveries else (429, {"Retry-After": "6"})
+    net.erase("site-1", ["P1"])
+    eventually(receiver.heard)
+    refused, taken = (datetime.fromisoformat(json.loads(body)["timestamp"]) for *_, body in receiver.deliveries)
+    assert taken - refused >= timedelta(seconds=6)

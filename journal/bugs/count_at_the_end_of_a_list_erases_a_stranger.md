@@ -6,7 +6,9 @@
 
 **The cause.** A trailer was known only by its letters.
 
-**The fix.** A first or last line is in doubt if it is a bare number that counts the lines, and every other number in the list is over ten times that count. So `1, 2, 3` is still a list of ids.
+**The fix.** A first or last line is in doubt if it is a bare number that counts the lines, unless the line beside it has a number within twenty of it. So `1, 2, 3` is still a list of ids.
+
+Our first rule demanded that every other number be over ten times the count. An outside test of the fix showed that it missed lists whose ids have letters, and long lists of a hospital that numbers its charts from 1.
 
 **The test** is `a_bare_count_of_rows_is_no_patient` in `crates/lists/src/margins.rs`.
 

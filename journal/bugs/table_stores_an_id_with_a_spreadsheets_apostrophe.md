@@ -14,3 +14,5 @@ We first refused any id that begins with a quotation mark. The property test of 
 **The test** is `no_door_takes_an_id_in_disguise` in `tests/test_placeholder_ids.py`.
 
 **What it costs.** A feed that sends such ids is now refused. Records that are already stored under one stay until it is erased as it was written, which the command line and the API allow.
+
+**The fix bred a bug.** At first it refused such ids of encounters too. An outside test of the fix showed that a hospital which then mends its export brings an erased stay back, and stores the others twice. That part is undone.

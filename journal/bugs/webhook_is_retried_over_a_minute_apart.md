@@ -13,3 +13,5 @@ We first meant to count the one pause from the start of the round. But a kind's 
 **The test** is `a_notice_that_hangs_holds_up_no_other_kind` in `tests/test_webhook_receivers.py`.
 
 **What it costs.** A receiver can get up to five notices at once.
+
+**The fix bred a bug.** At first a notice was made before the wait for a `Retry-After`, so an outside test got `erasure.at_risk` 20 s after that erasure was complete. The wait now comes first. `a_notice_that_has_waited_tells_of_the_present` shows it.

@@ -25,4 +25,6 @@ A ledger that has lost entries can name an earlier run, and a restart would then
 
 **A wrong guess.** We expected this rule to cover two machines that run at once, too. They still lost 13 to 19 of 600 rows, since each can be welcomed before the other has joined. So a load also gets 503 if what the ledger has confirmed does not stand for it.
 
+**The fix bred a bug.** A site whose program's file had been replaced could not start again, and exited. It now runs the copy that the kernel still has.
+
 **What it costs.** Two machines that run as one site keep restarting each other until one is stopped, where both used to answer.

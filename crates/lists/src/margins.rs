@@ -43,9 +43,8 @@ pub struct Margins {
     /// How many lines have begun with their own number, counted from 0 and counted from 1.
     numbered: [u64; 2],
     first_groups: FirstGroups,
-    /// The first line, if it is a bare number, and the least such number between it and the last line.
+    /// The first line, if it is a bare number that stands apart from the second.
     first_number: Option<(u64, u64)>,
-    least_inner_number: Option<u64>,
     third_last: String,
     before_last: String,
     last: String,
@@ -83,10 +82,9 @@ impl Margins {
         if self.count == 2 && are_two_records(&self.before_last, &self.last, cell) {
             add_once(ListFault::new(self.last_line, RECORD), faults);
         }
-        if self.count == 0 {
-            self.first_number = cell.parse().ok().map(|number| (line, number));
-        } else if let (2.., Ok(number)) = (self.count, self.last.parse()) {
-            self.least_inner_number = self.least_inner_number.into_iter().chain([number]).min();
+        if self.count == 1 {
+            self.first_number =
+                lone_number(&self.last, cell).map(|number| (self.last_line, number));
         }
         self.count += 1;
         std::mem::swap(&mut self.third_last, &mut self.before_last);
@@ -114,16 +112,13 @@ impl Margins {
         }
     }
 
-    /// The first or last line, if it has only the count of the lines and no other id is nearly as low.
+    /// The first or last line, if it has only the count of the lines.
     fn line_of_bare_count(&self) -> Option<u64> {
-        let last = self.last.parse().ok().map(|count| (self.last_line, count));
-        let is_count = |number: u64| number > 0 && counts(number, self.count);
-        let ends = self.first_number.into_iter().chain(last);
-        let (counted, others): (Vec<_>, Vec<_>) = ends.partition(|&(_, number)| is_count(number));
-        let others = others.iter().map(|&(_, number)| number);
-        let least = others.chain(self.least_inner_number).min()?;
-        let (line, _) = counted.last().filter(|_| least > 10 * self.count)?;
-        Some(*line)
+        let last = lone_number(&self.last, &self.before_last).filter(|_| self.count > 1);
+        let mut ends =
+            (last.map(|number| (self.last_line, number)).into_iter()).chain(self.first_number);
+        let (line, _) = ends.find(|&(_, number)| number > 0 && counts(number, self.count))?;
+        Some(line)
     }
 }
 
@@ -155,6 +150,17 @@ impl FirstGroups {
         self.first_line
             .filter(|_| self.has_odd_width || !self.has_fallen)
     }
+}
+
+/// The bare number in `cell`, unless its `neighbour` is so near that both are of one run of ids.
+fn lone_number(cell: &str, neighbour: &str) -> Option<u64> {
+    const NEAR: u64 = 20;
+    let is_near = |number: &u64| {
+        neighbour
+            .parse()
+            .is_ok_and(|other| number.abs_diff(other) <= NEAR)
+    };
+    cell.parse().ok().filter(|number| !is_near(number))
 }
 
 /// A record may count a list's `lines` with or without the header and the trailer.
@@ -235,7 +241,8 @@ mod tests {
         assert!(is_refused(&["2", "0100234", "0100567", "2"]));
         assert!(is_refused(&["0100234", "1"]));
         assert!(!is_refused(&["0100234", "0100567", "0100890", "0000009"]));
-        assert!(!is_refused(&["0100234", "17", "0100890", "3"]));
+        assert!(is_refused(&["0100234", "17", "0100890", "3"]));
+        assert!(is_refused(&["A-1001", "site-2|1002", "2"]));
         assert!(!is_refused(&["1", "2", "3"]) && !is_refused(&["1"]));
     }
 

@@ -23,7 +23,7 @@ pub const PREFIX: &str = "written-by-";
 /// Comes between the key and the format. Earlier releases show it in their refusal.
 const BEFORE_FORMAT: &str = ".needs-a-release-that-reads-format-";
 /// Raise this whenever the last release would misread anything that a node now writes.
-pub(crate) const FORMAT: u32 = 4;
+pub(crate) const FORMAT: u32 = 5;
 
 /// What the name of a mark says.
 pub struct Mark<'a> {

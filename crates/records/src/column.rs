@@ -172,7 +172,11 @@ impl Column {
             Ok(id) => {
                 let value = id.split_once('|').map_or(id, |(_, value)| value);
                 // An empty value is refused later, with the rules of its system.
-                match NotAnId::of_chart(value).filter(|_| !value.is_empty()) {
+                let fault = match is_patient {
+                    true => NotAnId::of_chart(value),
+                    false => NotAnId::of_encounter(value),
+                };
+                match fault.filter(|_| !value.is_empty()) {
                     Some(fault) => Err(Fault::NotAnId(fault)),
                     None => Ok(id),
                 }

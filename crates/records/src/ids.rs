@@ -35,8 +35,10 @@ pub enum NotAnId {
     Masked,
     /// Such as `412345.0`, `3e+05` or `412,345`.
     Rewritten,
-    /// Such as `#REF!`, `="0123"` or `'0123`.
+    /// Such as `#REF!` or `="0123"`.
     Formula,
+    /// Such as `'0123`, which keeps a spreadsheet from dropping the zero, or `=0123`.
+    Marked,
     /// Such as `"0123"`, which was quoted once too often, or `b'0123'`, as Python prints bytes.
     Quoted,
     /// It has digits such as `０`.
@@ -62,10 +64,12 @@ impl NotAnId {
             Some(Self::Masked)
         } else if is_rewritten(value) {
             Some(Self::Rewritten)
-        } else if value.starts_with(['=', '\''])
+        } else if value.starts_with("=\"")
             || (value.starts_with('#') && value.ends_with(['!', '?']))
         {
             Some(Self::Formula)
+        } else if value.starts_with(['=', '\'']) {
+            Some(Self::Marked)
         } else if is_quoted(value) {
             Some(Self::Quoted)
         } else if value.contains(|c| ('０'..='９').contains(&c)) {
@@ -83,6 +87,13 @@ impl NotAnId {
         Self::of(value).filter(|&fault| fault != Self::Filler)
     }
 
+    /// The same for an encounter's id. That may be in disguise, since a stay which is stored or erased under
+    /// such an id would come back under the plain one.
+    pub fn of_encounter(value: &str) -> Option<Self> {
+        let disguises = [Self::Marked, Self::Quoted, Self::FullWidth, Self::Garbled];
+        Self::of_chart(value).filter(|fault| !disguises.contains(fault))
+    }
+
     /// The cause in words, which never quote the value.
     pub const fn message(self) -> &'static str {
         match self {
@@ -93,7 +104,8 @@ impl NotAnId {
                  column as text"
             }
             Self::Total => "this is a row of totals; remove it",
-            Self::Formula => "the id is a spreadsheet's formula, error or mark for text",
+            Self::Formula => "the id is a spreadsheet's formula or error",
+            Self::Marked => "the id begins with a spreadsheet's mark; export it without that",
             Self::Quoted => "the id has quotation marks of its own; export it without them",
             Self::FullWidth => "the id has full-width digits; type them as 0 to 9",
             Self::Garbled => "the id has a character that is invisible, or was not decoded",
@@ -257,10 +269,8 @@ mod tests {
             "412345.0 412345,00 412345.000000 3e+05 1.23E+11 1,23E+11 1.2345678E7 1,234,567 12\u{a0}345",
             Some(NotAnId::Rewritten),
         );
-        check(
-            r#"#REF! #NAME? ="0123" =0123 '0123"#,
-            Some(NotAnId::Formula),
-        );
+        check(r#"#REF! #NAME? ="0123""#, Some(NotAnId::Formula));
+        check("=0123 '0123", Some(NotAnId::Marked));
         check(r#""0123" b'0123'"#, Some(NotAnId::Quoted));
         check("０１２ A１", Some(NotAnId::FullWidth));
         check("01\u{200b}23 M\u{fffd}1", Some(NotAnId::Garbled));

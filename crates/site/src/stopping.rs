@@ -50,12 +50,17 @@ pub(crate) fn start_again() -> ! {
         "another process has run as this site, so this one starts again and checks its disk; if the other \
          still runs, stop one of them for good"
     );
-    let error = match std::env::current_exe() {
-        Ok(program) => Command::new(program)
-            .args(std::env::args_os().skip(1))
-            .exec(),
-        Err(error) => error,
-    };
-    tracing::error!(%error, "cannot start again; start this site anew");
+    // The second is for a program whose file has been replaced, as by an upgrade that is yet to begin.
+    for program in std::env::current_exe()
+        .into_iter()
+        .chain(["/proc/self/exe".into()])
+    {
+        let mut line = std::env::args_os();
+        let error = Command::new(program)
+            .arg0(line.next().unwrap_or_default())
+            .args(line)
+            .exec();
+        tracing::warn!(%error, "cannot start again");
+    }
     std::process::exit(1)
 }

@@ -83,15 +83,23 @@ def files_of(file: Path) -> tuple[dict[str, Path], set[str]]:
         for module in _imports(_read(source)):
             top = module.partition(".")[0]
             is_provided = top == "tamsin" or top in sys.stdlib_module_names
-            if own := _find(top, [file.parent] if is_provided else [file.parent, *elsewhere]):
+            if own := _find(top, [file.parent] if is_provided else [*_origin(top), file.parent, *elsewhere]):
                 pending += own
             else:
                 libraries |= _OWN_IMPORTS.get(module, {top})
     return sources, libraries
 
 
+def _origin(module: str) -> list[Path]:
+    """The folder from which it has been imported, by whatever means, unless that is one of libraries."""
+    origin = Path(getattr(sys.modules.get(module), "__file__", None) or "")
+    if origin.suffix != ".py" or not _LIBRARY_FOLDERS.isdisjoint(origin.parts):
+        return []
+    return [origin.parents[origin.stem == "__init__"]]
+
+
 def _read(path: Path) -> bytes:
-    return _pinned[place] if (place := path.resolve()) in _pinned else path.read_bytes()
+    return _pinned[place] if (place := path.absolute()) in _pinned else path.read_bytes()
 
 
 @contextlib.contextmanager
@@ -108,16 +116,15 @@ def pinning(file: Path) -> Iterator[dict[str, str]]:
     # The learner may have added a folder of your modules. What libraries add lies among themselves.
     whole = list(sys.path)
     added = [path for path in whole if path not in folders and _LIBRARY_FOLDERS.isdisjoint(Path(path).parts)]
-    if set(added) - {str(file.parent)}:
-        sys.path[:] = folders + added
-        try:
-            _pin(file, found)
-        finally:
-            sys.path[:] = whole
+    sys.path[:] = folders + added
+    try:
+        _pin(file, found)
+    finally:
+        sys.path[:] = whole
 
 
 def _pin(file: Path, found: dict[str, str]) -> None:
-    _pinned.update({path.resolve(): _read(path) for path in files_of(file)[0].values()})
+    _pinned.update({path.absolute(): _read(path) for path in files_of(file)[0].values()})
     found |= fingerprint(file)
 
 
@@ -127,14 +134,14 @@ class _PinnedFinder:
         name: str, path: Sequence[str] | None, target: ModuleType | None = None
     ) -> ModuleSpec | None:
         spec = PathFinder.find_spec(name, path, target)
-        if spec and spec.origin and Path(spec.origin).resolve() in _pinned:
+        if spec and spec.origin and Path(spec.origin).absolute() in _pinned:
             spec.loader = _PinnedLoader(name, spec.origin)
         return spec
 
 
 class _PinnedLoader(SourceFileLoader):
     def get_code(self, fullname: str) -> CodeType:
-        return compile(_pinned[Path(self.path).resolve()], self.path, "exec", dont_inherit=True)
+        return compile(_pinned[Path(self.path).absolute()], self.path, "exec", dont_inherit=True)
 
 
 def _find(module: str, folders: list[Path]) -> list[tuple[str, Path]]:

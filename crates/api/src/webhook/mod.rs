@@ -126,6 +126,9 @@ impl Notifier {
         let mut bytes_max = NOTICE_BYTES_MAX;
         let (mut limit, mut backoff) = (PAGE, PERIOD);
         loop {
+            // A notice is made only after this wait, or it would tell of a state that is long past.
+            let quiet_until = *self.quiet_until.lock().await;
+            sleep_until(quiet_until).await;
             let began = Instant::now();
             let sent = match feed {
                 Some(feed) => self.deliver(feed, limit, &mut bytes_max).await,
@@ -280,8 +283,6 @@ impl Notifier {
             &[notice.site.as_bytes(), &json(&notice.kind), &ids],
         )
         .to_string();
-        let quiet_until = *self.quiet_until.lock().await;
-        sleep_until(quiet_until).await;
         match self.receiver.post(&id, body).await {
             Ok(()) => Sent::Taken(count),
             Err(NotTaken::TooLarge(bytes)) if count > 1 => {
