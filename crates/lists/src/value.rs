@@ -1,7 +1,7 @@
 //! Telling a patient's id from the other things that turn up in a column of ids.
 
 use tamsin_client::shapes::ListFault;
-use tamsin_records::{NotAnId, is_padded};
+use tamsin_records::{NotAnId, is_invisible, is_padded};
 
 use super::text;
 
@@ -18,6 +18,8 @@ pub fn objection(value: &str) -> Option<&'static str> {
         "the id runs over several lines; give each id a row of its own"
     } else if let Some(fault) = NotAnId::of(value) {
         fault.message()
+    } else if value.contains(is_invisible) {
+        NotAnId::Garbled.message()
     } else if is_padded(value) {
         "the id begins or ends with a space"
     } else if value.starts_with('#') {

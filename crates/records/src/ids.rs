@@ -1,7 +1,7 @@
 //! The one check that tells an id from what programs and clerks write in its place. Tables, lists,
 //! indexes, links and FHIR exports all use it.
 
-use crate::is_invisible;
+use crate::{is_invisible, is_padding};
 
 /// What programs write for a cell that has no value. Capitals do not count.
 const NULL_MARKERS: [&str; 14] = [
@@ -74,7 +74,7 @@ impl NotAnId {
             Some(Self::Quoted)
         } else if value.contains(|c| ('０'..='９').contains(&c)) {
             Some(Self::FullWidth)
-        } else if value.contains(|c| is_invisible(c) || c == char::REPLACEMENT_CHARACTER) {
+        } else if is_garbled(value) {
             Some(Self::Garbled)
         } else {
             is_filler(value).then_some(Self::Filler)
@@ -178,6 +178,12 @@ fn is_word_for_nobody(value: &str) -> bool {
     is_null_marker(value)
         || value.chars().all(|c| matches!(c, '-' | '–' | '—' | '?'))
         || words.any(|word| word.eq_ignore_ascii_case(&letters))
+}
+
+/// What stands only around an id is padding, which has rules of its own.
+fn is_garbled(value: &str) -> bool {
+    let inner = value.trim_matches(is_padding);
+    inner.contains(|c| is_invisible(c) || c == char::REPLACEMENT_CHARACTER)
 }
 
 fn is_quoted(value: &str) -> bool {
