@@ -20,12 +20,28 @@ Each federation drew random keys, which decide every patient's shard and who is 
 | Have `init` read a seed from the environment | A variable can leak into a real founding, whose pseudonyms anybody could then undo. |
 | **A hidden flag, `--insecure-test-keys`** | Chosen. The test's harness derives it from the test's name, the count of its federations and `TAMSIN_TEST_SEED`. |
 
-`scripts/test` gives the property tests the same seed. It is 0, which was chosen before any run. The scripts in `tests/known_bugs` still draw their keys.
+`scripts/test` gives the property tests the same seed. It is 0, which was chosen before any run. The scripts in `tests/known_bugs` derive theirs from their names, unless the program is an earlier release, which lacks the flag.
 
 ## Stopwatches
 
 Three tests of the leader guard against work that grows with a square, by a limit of 3 or 20 s on the clock. One took over 2 s on a busy machine. They keep their limits and workloads, and now count the processor's time if that is shorter.
 That is still a measure of time. A count of the rows that a step reads would be exact, and should replace it once the leader has a budget of work.
+
+## Three tries for each open bug
+
+An open bug's script used to get three runs to show its bug. At a load of over 100 on 32 cores, all 30 showed it in their first run, so runs alone did not tell which needed the tries. We read each for a way to miss its bug, and changed eight.
+
+| script | how it could miss | now |
+|---|---|---|
+| `erasure_while_members_travel_stops_predictions` | The members could arrive before the erasure. | One site's link stays at 0.25 Mbit/s until it has been asked for a prediction after the erasure. |
+| `sound_hub_gives_up_after_its_clock_went_back` | The sound hub could rejoin before the restored one had started. | The restored hub listens first. |
+| `switch_to_shared_members_...` | The candidate could need over 20 s, or the old model could still answer. | It waits up to 120 s, and only an answer from the new members counts. |
+| `resumed_hub_of_two_hospitals_forgets_its_pause` | A lease of 2 s could lapse between the prediction and the status. | The prediction itself counts, within 120 s. |
+| `hub_rebuilt_from_its_new_folder_begins_anew`, `standby_answers_until_its_site_hears_of_the_removal` | The wrong answer had to come within 15 s or 5 s. | They wait for it for up to 120 s. |
+| `rebooted_site_says_records_missing_after_a_recovery`, `load_token_takes_a_stranger_out_of_the_model` | They read the status once. | They watch it for up to 30 s. |
+
+Each script now gets one run. The longer waits end as soon as the bug shows, so only the controls are slower.
+The bugs of overload cannot be forced in this way, since their trigger is that the leader or a site is too slow or too small. Their scripts run only on demand.
 
 ## What is left
 

@@ -14,9 +14,9 @@ from federation import ROOT, TAMSIN
 HERE = Path(__file__).parent
 SUPPORT = HERE / "support"
 FIXED = HERE / "fixed"
+# These take minutes, or their verdicts depend on the machine's speed or memory.
+OVERLOAD = HERE / "overload"
 SCRIPTS = sorted(script for script in HERE.glob("*/*.py") if script.parent not in (SUPPORT, FIXED))
-# Some bugs are races, which a single run can miss.
-TRIES = 3
 # Each run gets a network, a /dev/shm and processes of its own, all of which end with it.
 APART = ["unshare", "--net", "--mount", "--pid", "--kill-child", "--mount-proc", "sh", "-c"]
 PREPARE = 'ip link set lo up && mount -t tmpfs none /dev/shm && timeout --kill-after 10 600 "$@"'
@@ -24,6 +24,13 @@ PREPARE = 'ip link set lo up && mount -t tmpfs none /dev/shm && timeout --kill-a
 
 class BugShown(Exception):
     """A script reached its own check, and that failed."""
+
+
+def expected_failure(script: Path) -> object:
+    is_run = script.parent != OVERLOAD or os.environ.get("TAMSIN_TEST_OVERLOAD") == "1"
+    reason = "an open bug; see the README's known issues"
+    mark = pytest.mark.xfail(strict=True, raises=BugShown, run=is_run, reason=reason)
+    return pytest.param(script, id=script.stem, marks=mark)
 
 
 def run_apart(script: Path) -> subprocess.CompletedProcess[str]:
@@ -44,16 +51,14 @@ def test_fixed_bug(script: Path) -> None:
     assert done.returncode == 0, done.stdout + done.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=BugShown, reason="an open bug; see the README's known issues")
-@pytest.mark.parametrize("script", SCRIPTS, ids=lambda script: script.stem)
+@pytest.mark.parametrize("script", [expected_failure(script) for script in SCRIPTS])
 def test_known_bug(script: Path) -> None:
-    for _ in range(TRIES):
-        done = run_apart(script)
-        verdict = done.stdout.strip().rpartition("\n")[2]
-        if done.returncode == 1 and verdict.startswith("BUG"):
-            raise BugShown(verdict)
-        print(done.stdout, done.stderr)
-        assert done.returncode == 0, f"the script did not reach its check: {verdict}"
+    done = run_apart(script)
+    verdict = done.stdout.strip().rpartition("\n")[2]
+    if done.returncode == 1 and verdict.startswith("BUG"):
+        raise BugShown(verdict)
+    print(done.stdout, done.stderr)
+    assert done.returncode == 0, f"the script did not reach its check: {verdict}"
 
 
 def test_each_open_bug_is_among_the_known_issues_or_the_limits() -> None:

@@ -8,9 +8,9 @@ Release d5d8d780 has it too. With `control`, the feed links Anna's own number.""
 
 import sys
 
-from common import cli, erase, put, rows, say
+from common import cli, erase, put, rows
 from harness import Cluster, need, run
-from lost_ledger_steps import declare
+from lost_ledger_steps import declare, within
 
 HERS, HIS = "national|4010232130", "national|4010232137"
 
@@ -30,9 +30,8 @@ def check() -> str:
     )
     # Once it has completed a later erasure, site-2 has heard of the link.
     erase(c, "site-2", "dora")
-    say(status := c.ask("site-2", "/v1/status"))
     need(
-        not status.get("patients_set_aside"),
+        not within(30, lambda: c.ask("site-2", "/v1/status").get("patients_set_aside")),
         "BUG: a token that may only load took another hospital's patient out of the model",
     )
     return "ok"

@@ -27,7 +27,7 @@ def check() -> str:
         shutil.rmtree(c.dir / "hub-1/data")
     c.start("hub-1", "site-1")
     load = ("patient_id,encounter_id,hour,HR,SepsisLabel\n" + table).encode()
-    within(15, lambda: c.call("site-1", "/v1/records", load, "text/csv").status == 200)
+    within(120, lambda: c.call("site-1", "/v1/records", load, "text/csv").status == 200)
     need(c.ask("site-1", "/v1/status")["records"] == 0, "BUG: the erased patient is stored again")
     return "ok"
 

@@ -10,7 +10,7 @@ import sys
 
 from common import erase, put, reboot, rows
 from harness import Cluster, need, run
-from lost_ledger_steps import halted, recover, restore
+from lost_ledger_steps import halted, recover, restore, within
 
 
 def check() -> str:
@@ -26,9 +26,9 @@ def check() -> str:
     halted(c, "site-1")
     recover(c)
     c.settle()
-    status = c.ask("site-1", "/v1/status")
-    need(status["records"] == 2, "set-up: records are lost")
-    need(not status["records_missing"], "BUG: the site lacks nothing, and says `records_missing`")
+    need(c.ask("site-1", "/v1/status")["records"] == 2, "set-up: records are lost")
+    is_alarmed = within(30, lambda: c.ask("site-1", "/v1/status")["records_missing"])
+    need(not is_alarmed, "BUG: the site lacks nothing, and says `records_missing`")
     return "ok"
 
 

@@ -44,9 +44,9 @@ def check() -> str:
         c.kill("hub-1")
         c.start("hub-1")
     c.start("site-1")
-    within(15, lambda: c.call("site-1", "/v1/predict", STAY).status == 200)
-    status = c.ask("site-1", "/v1/status")
-    need(not status["serving"] or status["records"] == 2, "BUG: site-1 serves, and has the erased patient")
+    has_served = within(120, lambda: c.call("site-1", "/v1/predict", STAY).status == 200)
+    records = c.ask("site-1", "/v1/status")["records"]
+    need(not has_served or records == 2, "BUG: site-1 serves, and has the erased patient")
     return "ok"
 
 

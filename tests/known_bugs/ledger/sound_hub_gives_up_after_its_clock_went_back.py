@@ -56,7 +56,10 @@ def check() -> str:
     for path, _, _ in taken:
         path.parent.mkdir(parents=True, exist_ok=True)
     roll_back_in_place(c, "hub-2", taken)
-    start_behind(c, "hub-2", "hub-1")
+    # Hub-1 must not get its member back before hub-2 can tell what it remembers.
+    start_behind(c, "hub-2")
+    c.until("hub-2 listens", lambda: c.call("hub-2", "/").status)
+    start_behind(c, "hub-1")
     need(works(c, "bob"), "all three hubs are up, but they form no quorum")
     gave_up = "another hub remembers a later state" in (c.dir / "hub-1.log").read_text()
     need(not gave_up, "BUG: hub-1 gave up its sound member")

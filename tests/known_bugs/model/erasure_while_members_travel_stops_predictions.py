@@ -31,6 +31,8 @@ def check():
     c.settle()
     for node in c.nodes:
         c.out[node].mbit = c.into[node].mbit = 10
+    # However slowly the machine trains, the last site's members are still on their way at the erasure.
+    c.into["site-4"].mbit = 0.25
     began, predictions = now(), Predictions(c, 0.1)
     c.load(lambda site: tables[site].slice(len(tables[site]) // 2))
     c.until(
@@ -38,6 +40,9 @@ def check():
         lambda: all(it["state"] == "serving" for s in c.sites for it in c.ask(s, "/v1/shards")["shards"]),
     )
     erase(c, "site-1", next(id for id, held in people.rows.items() if list(held) == ["site-1"]))
+    erased = now()
+    c.until("site-4 is asked", lambda: any(at > erased and site == "site-4" for at, site, _ in predictions.log))
+    c.into["site-4"].mbit = 10
     c.settle()
     refused = [(at, reply) for at, _, reply in list(predictions.log) if reply.status != 200]
     if refused:

@@ -25,7 +25,7 @@ def check() -> str:
     c.kill("hub-1")
     if "site-2" not in c.running:
         c.start("site-2")
-    need(not within(5, lambda: predicts(c, "site-2")), "BUG: a removed hospital serves a client")
+    need(not within(120, lambda: predicts(c, "site-2")), "BUG: a removed hospital serves a client")
     return "ok"
 
 

@@ -46,14 +46,19 @@ def check() -> str:
     need(code == 0, f"set-up: {said}")
     code, said = cli("model", "propose", c.dir / "site-1", "--worker", command, "--shards", 1)
     need(code == 0, f"set-up: {said}")
-    within(20, lambda: not c.ask("site-1", "/v1/model")["waiting_for"])
+    within(120, lambda: not c.ask("site-1", "/v1/model")["waiting_for"])
     code, said = cli("model", "switch", c.dir / "site-1")
     if code == 3:
         return f"ok: {said}"
     need(code == 0, f"set-up: {said}")
     c.until("the members serve", lambda: c.ask("site-2", "/v1/predict", STAY)["shards_total"] <= 2)
     c.until("they are settled", lambda: all(status["settled"] for status in c.statuses()))
-    answers = within(10, lambda: c.call("site-1", "/v1/predict", STAY).status == 200)
+
+    def answers_from_the_members() -> bool:
+        reply = c.call("site-1", "/v1/predict", STAY)
+        return reply.status == 200 and reply.json()["shards_total"] <= 2
+
+    answers = within(10, answers_from_the_members)
     need(answers, f"BUG: after the switch, {c.call('site-1', '/v1/predict', STAY).body.decode()}")
     return "ok"
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import http.client
+import itertools
 import json
 import os
 import random
@@ -11,6 +12,7 @@ import signal
 import socket
 import ssl
 import subprocess
+import sys
 import tempfile
 import threading
 import time
@@ -24,6 +26,7 @@ import records
 
 now = time.monotonic  # one clock for every process of this machine
 cleanup = contextlib.ExitStack()
+clusters_made = itertools.count(1)
 NET_ERRORS = (OSError, http.client.HTTPException)
 
 
@@ -101,6 +104,14 @@ def binary():
     return Path(os.environ.get("TAMSIN", "target/release/tamsin")).resolve()
 
 
+def key_flags() -> tuple[str, ...]:
+    """Keys decide each patient's shard, and who is held out. They follow from the script's name and
+    TAMSIN_TEST_SEED, so that no verdict rests on their chance. Earlier releases lack the flag."""
+    seed = f"{os.environ.get('TAMSIN_TEST_SEED', '0')}/{Path(sys.argv[0]).stem}/{next(clusters_made)}"
+    flag = f"--insecure-test-keys={seed}"
+    return (flag,) if command(binary(), "init", flag, "--help", check=False) == 0 else ()
+
+
 def free_ports(count):
     while True:
         base = random.randrange(10000, 19000)
@@ -127,6 +138,7 @@ class Cluster:
             flags += ("--approvals", 1)
         if "--lease" not in flags and self.lease:
             flags += ("--lease", self.lease)
+        flags += key_flags()
         command(
             binary(), "init", self.dir, "--sites", sites, "--hubs", hubs, "--base-port", self.ports[0], *flags
         )
