@@ -3,12 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use jiff::{SignedDuration, Timestamp};
 use tamsin_records::{Provenance, Row, Stay};
 
-use crate::download::{Download, oldest_first};
+use crate::download::oldest_first;
 use crate::error::ChartError;
 use crate::identity::{Doubts, Fault, Identity, LeftOut, Located, identities};
 use crate::labels::{LabelledStay, Labels, LabelsFile, read_labels};
@@ -18,8 +17,9 @@ use crate::moment::Moment;
 use crate::naming::Naming;
 use crate::past::{Past, add_export, date_of_admission};
 use crate::reach::{Timeline, milliseconds};
+use crate::request::Kind;
 use crate::resources::Patient;
-use crate::series::Coverage;
+use crate::series::{Coverage, Relation};
 use crate::server::Server;
 use crate::skip::{Skip, Skipped};
 use crate::sorting::Sorting;
@@ -120,23 +120,41 @@ pub fn read_export_as_of(
     let mut pasts = vec![Past::default(); labels.stays.len()];
     let mut newest = (Vec::new(), LeftOut::default());
     let (mut gaps, mut begins_with_increment) = (Vec::new(), false);
-    let (mut coverage, mut are_subsets) = (Coverage::default(), Vec::new());
+    let (mut are_subsets, mut first_is_full) = (Vec::new(), false);
+    let mut coverages = [
+        Kind::Observation,
+        Kind::Encounter,
+        Kind::Patient,
+        Kind::Location,
+    ]
+    .map(Coverage::new);
     let assumed = assumed_ms.and_then(|time_ms| Timestamp::from_millisecond(time_ms as i64).ok());
     let mut timeline = Timeline::new(assumed);
-    for (number, files) in oldest_first(exports)?.into_iter().enumerate() {
-        let mut download = Download::default();
-        for path in files {
-            let shared: Arc<Path> = path.as_path().into();
-            let parse = |text: &str, line| {
-                let version = Version::new(&shared, line, number, text);
-                Line::parse(text, version, mapping, &labels)
-            };
-            download.read(path, parse, |line, text| server.take(line?, text))?;
-        }
+    for (number, mut download) in oldest_first(exports)?.into_iter().enumerate() {
+        let parse = |text: &str, version| Line::parse(text, version, mapping, &labels);
+        download.read(number, parse, |line, text| server.take(line?, text))?;
         gaps.extend(download.gaps());
         server.date_retractions(download.as_of());
-        for request in download.requests_for_results() {
-            coverage.extend(number, &request);
+        let repeated = std::mem::take(&mut server.repeated);
+        let continues_a_stay = || {
+            let new = server
+                .observations
+                .iter()
+                .filter(|it| it.version.export == number);
+            (new.filter_map(|it| it.stay())).any(|stay| pasts[stay].last_hour().is_some())
+        };
+        let relation = match repeated.is_empty() {
+            false => Relation::Overlaps,
+            true if continues_a_stay() => Relation::ContinuesAStay,
+            true => Relation::Unknown,
+        };
+        for coverage in &mut coverages {
+            for request in download.requests_for(coverage.kind) {
+                coverage.extend(number, &request, relation);
+            }
+        }
+        let [coverage, ..] = &coverages;
+        if coverage.has(number) {
             for (&stay, admission) in &server.admissions {
                 if admission.version.export == number {
                     pasts[stay].note_export(number);
@@ -144,13 +162,26 @@ pub fn read_export_as_of(
             }
         }
         begins_with_increment |= coverage.lacks_beginning();
-        timeline.push(download.requests());
+        first_is_full |= number == 0
+            && download
+                .requests()
+                .iter()
+                .any(|it| it.seems_full() && !it.is_bare());
+        let has = |kind: Kind| download.has(kind.name());
+        timeline.push(
+            download.requests(),
+            has,
+            repeated.iter().any(|&it| it != Kind::Observation),
+        );
         are_subsets.push(download.subsetted().is_some());
         newest = identities(&server.patients, naming);
         let sorting = Sorting::new(&server, &labels, judge(&server, &newest.0, naming));
         add_export(number, &server, &labels, &sorting, &mut pasts);
     }
-    gaps.extend(coverage.holes());
+    gaps.extend(BTreeSet::from_iter(
+        coverages.iter().flat_map(Coverage::holes),
+    ));
+    let [coverage, ..] = coverages;
 
     if let Some((version, reason)) = server.first_modified() {
         return Err(bad_line(&version.path, version.line, reason));
@@ -163,7 +194,8 @@ pub fn read_export_as_of(
     }
     // After a full export, a deletion of what no export has is of something that never reached a site.
     let mut deletions = server.unseen_deletions.values();
-    let lacks_full_export = coverage.lacks_beginning() || deletions.any(|&export| export == 0);
+    let lacks_full_export =
+        coverage.lacks_beginning() || (!first_is_full && deletions.any(|&export| export == 0));
     let mut export = Export {
         stays: Vec::new(),
         provenance: Vec::new(),

@@ -5,9 +5,12 @@ use std::io::BufRead;
 use std::path::{Path, PathBuf};
 
 use crate::bulk::{ExportError, bad_line};
-use crate::download::{Download, is_log, is_manifest, open_text};
+use crate::download::Download;
+use crate::log::is_log;
+use crate::manifest::is_manifest;
 use crate::request::{Kind, Request};
 use crate::resources::Resource;
+use crate::text::open_text;
 
 /// Whether a file is a manifest or a log.
 pub fn describes_export(file: &Path) -> bool {
@@ -58,8 +61,16 @@ impl Part {
     /// Whether both are pages of the same answer.
     fn shares_a_request(&self, other: &Self) -> bool {
         self.requests.iter().any(|own| {
-            let is_same = |its: &Request| (&its.url, its.taken) == (&own.url, own.taken);
-            own.url.is_some() && own.taken.is_some() && other.requests.iter().any(is_same)
+            // A page need not quote the request, and only a log has the parameters of a POST.
+            let is_same = |its: &Request| {
+                let is_alike = match (self.has_manifest, other.has_manifest) {
+                    (true, false) => its.is_quoted_by(own),
+                    (false, true) => own.is_quoted_by(its),
+                    _ => own.url == its.url || own.url.is_none() || its.url.is_none(),
+                };
+                is_alike && own.taken == its.taken
+            };
+            own.taken.is_some() && other.requests.iter().any(is_same)
         })
     }
 }
@@ -145,9 +156,18 @@ pub fn exports_among(files: Vec<PathBuf>) -> Result<Vec<Vec<PathBuf>>, ExportErr
     }
     let undated = |part: &&Part| part.requests.iter().all(|it| it.taken.is_none());
     if let Some(part) = exports.iter().find(undated).filter(|_| exports.len() > 1) {
-        let reason = "the manifest or log of this export states no transactionTime with its zone, so \
-                      its place among the folder's other exports is unknown; name each export by \
-                      itself, oldest first";
+        let reason = match Download::described_in(&part.files)?.faults().first() {
+            Some(fault) => format!(
+                "the series is partial, since {fault}; download that export again, or move it away \
+                 if a later one has its changes"
+            ),
+            None => {
+                "the manifest or log of this export states no transactionTime with its zone, so \
+                     its place among the folder's other exports is unknown; name each export by \
+                     itself, oldest first"
+                    .into()
+            }
+        };
         return Err(bad_line(&part.files[0], 1, reason));
     }
     Ok(exports.into_iter().map(|export| export.files).collect())

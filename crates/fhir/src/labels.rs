@@ -9,8 +9,8 @@ use tamsin_records::table::read_columns;
 use tamsin_records::{NotAnId, PatientId, is_null_marker};
 
 use crate::bulk::{ExportError, bad_line};
-use crate::download::open_text;
 use crate::resources::is_resource_id;
+use crate::text::open_text;
 
 /// Each is required, lest a misspelt heading make everyone healthy.
 const HEADINGS: [&str; 3] = ["patient_id", "encounter_id", "sepsis_onset"];

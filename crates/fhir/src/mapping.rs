@@ -11,11 +11,11 @@ use std::sync::LazyLock;
 use serde::Deserialize;
 use tamsin_records::{Column, Columns, MEASUREMENTS};
 
-use crate::download::open_text;
 use crate::error::ChartError;
 use crate::observation::{Observation, Quantity, Value};
 use crate::pressure::is_other_pressure;
 use crate::resources::{Concept, LOINC, Lenient, code_system};
+use crate::text::open_text;
 use crate::units::plain_spelling;
 
 /// The mapping's name in a site's folder.

@@ -30,14 +30,18 @@ pub(crate) struct Timeline {
 struct Asked {
     request: Request,
     as_of: Option<Timestamp>,
+    seems_full: bool,
+    is_bare: bool,
     /// How it chooses each type that it asks for.
     selections: BTreeMap<Kind, Selection>,
     /// For an increment, the earliest time that an export must reach for it to continue that one.
     continues: Option<Timestamp>,
+    /// The types of which it is known to have all that its filters choose, whoever the patient is.
+    exhausts: BTreeSet<Kind>,
 }
 
 impl Asked {
-    fn new(request: Request) -> Self {
+    fn new(request: Request, has: impl Fn(Kind) -> bool, repeats_people: bool) -> Self {
         let kinds = [Kind::Patient, Kind::Encounter, Kind::Observation].into_iter();
         let kinds = kinds.filter(|&kind| request.asks_for(kind));
         let continues = request.since().map(|since| {
@@ -48,8 +52,19 @@ impl Asked {
                 Some(Err(_)) | None => Timestamp::MIN,
             }
         });
+        let is_for_everybody = request.selection(Kind::Patient).is_empty()
+            && request.selection(Kind::Encounter).is_empty();
+        let is_full = request.seems_full() && (!request.is_bare() || repeats_people);
+        // An export of results alone may leave `_type` out.
+        let is_asked = |&kind: &Kind| request.names(kind) || has(kind);
+        let exhausts = kinds
+            .clone()
+            .filter(|kind| is_full && is_for_everybody && is_asked(kind));
         Self {
+            exhausts: exhausts.collect(),
             as_of: request.as_of(),
+            seems_full: request.seems_full(),
+            is_bare: request.is_bare(),
             selections: kinds.map(|kind| (kind, request.selection(kind))).collect(),
             continues,
             request,
@@ -65,13 +80,11 @@ impl Asked {
     ///
     /// A patient may have left the Group, and a bare request may be an increment that was asked for by POST.
     fn is_full_for(&self, presence: Option<&Presence>) -> bool {
-        let Some(presence) = presence.filter(|_| self.request.seems_full()) else {
+        let Some(presence) = presence.filter(|_| self.seems_full) else {
             return false;
         };
         let has = |kind| presence.kinds.contains(&kind);
-        !self.request.is_bare()
-            || presence.repeats_a_resource
-            || (has(Kind::Patient) && has(Kind::Encounter))
+        !self.is_bare || presence.repeats_a_resource || (has(Kind::Patient) && has(Kind::Encounter))
     }
 }
 
@@ -83,13 +96,19 @@ impl Timeline {
         }
     }
 
-    /// Takes the next export, which was made by these `requests`.
-    pub fn push(&mut self, mut requests: Vec<Request>) {
+    /// Takes the next export, which was made by these `requests` and `has` some types. If it
+    /// `repeats_people`, it has a Patient or an Encounter just as an earlier one does.
+    pub fn push(
+        &mut self,
+        mut requests: Vec<Request>,
+        has: impl Fn(Kind) -> bool,
+        repeats_people: bool,
+    ) {
         if requests.is_empty() {
             requests.push(Request::default());
         }
-        self.exports
-            .push(requests.into_iter().map(Asked::new).collect());
+        let asked = |request| Asked::new(request, &has, repeats_people);
+        self.exports.push(requests.into_iter().map(asked).collect());
     }
 
     /// The time up to which an export says that it has every change.
@@ -132,17 +151,17 @@ impl Timeline {
         presences: &Presences,
     ) -> Option<usize> {
         let selections = self.selections(export, kind);
-        // An export of results alone may leave `_type` out, so only one that has the Patient shows an Encounter gone.
-        let mut later = presences.range(export + 1..).filter(|(_, presence)| {
-            kind != Kind::Encounter || presence.kinds.contains(&Kind::Patient)
-        });
-        let found = later.find(|&(&number, presence)| {
+        (export + 1..self.exports.len()).find(|number| {
+            // An export of results alone may leave `_type` out, so only one that has the Patient shows an Encounter gone.
+            let presence = presences.get(number).filter(|presence| {
+                kind != Kind::Encounter || presence.kinds.contains(&Kind::Patient)
+            });
+            let is_full = |it: &&Asked| it.exhausts.contains(&kind) || it.is_full_for(presence);
             selections.iter().all(|selection| {
-                let mut requests = self.exports[number].iter();
-                requests.any(|it| it.includes(kind, selection) && it.is_full_for(Some(presence)))
+                let mut full = self.exports[*number].iter().filter(is_full);
+                full.any(|it| it.includes(kind, selection))
             })
-        });
-        found.map(|(&number, _)| number)
+        })
     }
 
     /// How far the series reaches for each selection that has brought some of a stay.

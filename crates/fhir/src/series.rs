@@ -10,27 +10,41 @@ use crate::request::{Kind, Request, Selection, TICK, moment};
 
 const HOUR: SignedDuration = SignedDuration::from_hours(1);
 
-/// What the exports so far have of a server's results. An export continues only those that chose
-/// their Observations as it does.
-#[derive(Default)]
+/// What the exports so far have of a server's resources of one type. An export continues only those
+/// that chose them as it does.
 pub(crate) struct Coverage {
+    pub kind: Kind,
     strands: Vec<Strand>,
-    /// For each export of results, by its number, an index into `strands` for each of its requests.
+    /// For each export of that type, by its number, an index into `strands` for each of its requests.
     strands_of: HashMap<usize, BTreeSet<usize>>,
     /// The `_since` of the first export, unless a full export has followed it.
     from: Option<String>,
+    /// The manifests of the exports that may be increments, and do not show where they begin.
+    unplaced: Vec<PathBuf>,
 }
 
 /// The exports of one selection.
 struct Strand {
     selection: Selection,
-    /// The time of the last.
+    /// The time of the last that has one.
     until: Option<Timestamp>,
+    /// Whether that is the last of all.
+    is_dated: bool,
     holes: Vec<Hole>,
     /// The strand that its first export is an increment of.
     parent: Option<usize>,
     /// The `_since` of that increment, unless some export is known to have the selection's earlier results.
     unproven_since: Option<Moment>,
+}
+
+/// What the resources of an export show of how it stands to the exports before it.
+#[derive(Clone, Copy)]
+pub(crate) enum Relation {
+    /// It repeats one of their resources, so no time lies between them.
+    Overlaps,
+    /// It repeats nothing, and has a result of a stay that they have results of.
+    ContinuesAStay,
+    Unknown,
 }
 
 /// How a labelled stay with results begins, and where the series has it.
@@ -50,10 +64,25 @@ struct Hole {
 }
 
 impl Coverage {
-    /// Takes the next request for results, which is one of the export with this `number`.
-    pub fn extend(&mut self, number: usize, request: &Request) {
+    pub fn new(kind: Kind) -> Self {
+        Self {
+            kind,
+            strands: Vec::new(),
+            strands_of: HashMap::new(),
+            from: None,
+            unplaced: Vec::new(),
+        }
+    }
+
+    /// Whether the export with this `number` has a request for the type.
+    pub fn has(&self, number: usize) -> bool {
+        self.strands_of.contains_key(&number)
+    }
+
+    /// Takes the next request for the type, which is one of the export with this `number`.
+    pub fn extend(&mut self, number: usize, request: &Request, relation: Relation) {
         let first = self.strands.first().map(|it| it.selection.clone());
-        let stated = (request.url.is_some()).then(|| request.selection(Kind::Observation));
+        let stated = (request.url.is_some()).then(|| request.selection(self.kind));
         let selection = stated.or(first.clone()).unwrap_or_default();
         let (since, is_full) = (request.since(), request.seems_full());
         if first.is_none_or(|first| is_full && (selection.is_empty() || selection == first)) {
@@ -67,12 +96,23 @@ impl Coverage {
 
         let known = self.strands.iter().position(|it| it.selection == selection);
         let index = known.unwrap_or(self.strands.len());
-        // An export of everything is continued by any, and a new selection may continue any export.
-        let continued = self
-            .strands
-            .iter()
-            .filter(|it| known.is_none() || it.selection.is_empty() || it.selection == selection);
+        // A Group may get a new id each night, and a first wider filter may continue a narrower one.
+        let is_akin = |it: &Strand| it.selection.may_include(&selection);
+        let has_kin = self.strands.iter().any(is_akin);
+        let continued = self.strands.iter().filter(|it| match known {
+            Some(_) => it.selection.includes(&selection),
+            None => is_akin(it) || !has_kin,
+        });
         let until = continued.filter_map(|it| it.until).max();
+        let is_sequel = match relation {
+            Relation::Overlaps => false,
+            Relation::ContinuesAStay => true,
+            Relation::Unknown => known.is_some(),
+        };
+        let follows = !self.has(number) && until.is_some() && request.taken > until;
+        if request.is_bare() && is_sequel && follows {
+            self.unplaced.push(request.file.clone());
+        }
         if known.is_none() {
             let latest = (0..index).max_by_key(|&it| self.strands[it].until);
             let is_proven = self.strands.iter().any(|earlier| {
@@ -81,16 +121,23 @@ impl Coverage {
             let is_in_doubt = latest.is_some() && !is_proven;
             self.strands.push(Strand {
                 unproven_since: since.as_deref().filter(|_| is_in_doubt).and_then(moment),
-                parent: latest.filter(|_| since.is_some()),
+                parent: latest.filter(|&it| {
+                    since.is_some() && selection.may_include(&self.strands[it].selection)
+                }),
                 selection,
                 until,
+                is_dated: false,
                 holes: Vec::new(),
             });
         }
         self.strands_of.entry(number).or_default().insert(index);
 
         let strand = &mut self.strands[index];
-        strand.until = request.as_of();
+        strand.is_dated = request.as_of().is_some();
+        strand.until = request.as_of().or(strand.until);
+        if is_full && !request.is_bare() && self.kind != Kind::Observation {
+            strand.holes.clear();
+        }
         if let Some(end) = since.as_deref().and_then(moment) {
             let shown_by = request.file.clone();
             strand.holes.extend(until.map(|until| Hole {
@@ -105,19 +152,31 @@ impl Coverage {
     /// Describes each stretch of time that the series lacks.
     pub fn holes(&self) -> impl Iterator<Item = String> {
         let holes = self.strands.iter().flat_map(|strand| &strand.holes);
-        holes.map(|Hole { start, end, shown_by }| {
+        let unplaced = self.unplaced.iter().map(|path| {
+            format!(
+                "{} quotes no parameter, as after a POST, and its export repeats nothing of those \
+                 before it, so an increment may be missing. Keep the download's log, or add \
+                 `?_since=TIME` to the manifest's `request`, or `?_type=TYPES` if it is a full export",
+                path.display()
+            )
+        });
+        unplaced.chain(holes.map(|Hole { start, end, shown_by }| {
             format!(
                 "{} has the changes that begin {end}, but the export before it ends {start}, so \
                  an increment is missing",
                 shown_by.display()
             )
-        })
+        }))
     }
 
     /// The time of the last export that continues these `exports`, which have a stay's results. Any
     /// selection could have had the results of a stay that has none.
     pub fn whole_until(&self, exports: &BTreeSet<usize>) -> Option<Timestamp> {
-        let mut ends = Vec::from_iter(self.strands.iter().map(|it| it.until));
+        let mut ends = Vec::from_iter(
+            self.strands
+                .iter()
+                .map(|it| it.until.filter(|_| it.is_dated)),
+        );
         for (index, strand) in self.strands.iter().enumerate().rev() {
             if let Some(parent) = strand.parent {
                 ends[parent] = ends[parent].max(ends[index]);

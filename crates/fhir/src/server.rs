@@ -2,7 +2,7 @@
 //!
 //! Invariant: every line is used, superseded by a newer version, counted as skipped, or refused.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use jiff::Timestamp;
 use tamsin_records::digest_of;
@@ -17,6 +17,7 @@ use crate::line::Line;
 use crate::malformed::malformed;
 use crate::mapping::Mapping;
 use crate::moment::Moment;
+use crate::request::Kind;
 use crate::resources::{Patient, Resource, is_resource_id, printable, refuse_modifiers};
 use crate::skip::{Skip, Skipped};
 use crate::subject::Subject;
@@ -106,6 +107,10 @@ pub(crate) struct Server<'a> {
     /// The ids of the deleted Observations of which no export has a version, each with its export.
     pub unseen_deletions: HashMap<String, usize>,
     pub skipped: Skipped,
+    /// The types of which a resource has come again from a later export, just as it was.
+    pub repeated: BTreeSet<Kind>,
+    /// The newest version of each Location and each Encounter without a label, by its type and id.
+    others: HashMap<(Kind, String), Version>,
 }
 
 impl<'a> Server<'a> {
@@ -121,6 +126,8 @@ impl<'a> Server<'a> {
             observation_ids: HashMap::new(),
             unseen_deletions: HashMap::new(),
             skipped: Skipped::new(),
+            repeated: BTreeSet::new(),
+            others: HashMap::new(),
         }
     }
 
@@ -183,7 +190,11 @@ impl<'a> Server<'a> {
                 let id = encounter.id.clone();
                 self.admit(id.as_deref(), Admission { version, encounter })?;
             }
-            Resource::Location(location) => self.hospital.add_location(location),
+            Resource::Location(location) => {
+                if self.is_newest(Kind::Location, location.id.as_deref(), &version) {
+                    self.hospital.add_location(location);
+                }
+            }
             Resource::Bundle(_) => self.delete(text, &version)?,
             _ => self.skip(Skip::Unused(printable(&envelope.resource_type))),
         }
@@ -207,6 +218,27 @@ impl<'a> Server<'a> {
         *self.skipped.entry(reason).or_default() += 1;
     }
 
+    /// Notes a version of a Location or of an Encounter without a label, and says whether it counts.
+    /// Such a resource refuses no export, so its hash decides if nothing else does.
+    fn is_newest(&mut self, kind: Kind, id: Option<&str>, version: &Version) -> bool {
+        let key = (kind, id.unwrap_or_default().to_owned());
+        let known = self.others.get(&key);
+        // Every export may bring the Locations that it refers to.
+        if kind == Kind::Encounter && known.is_some_and(|known| version.repeats(known)) {
+            self.repeated.insert(kind);
+        }
+        let is_newer = |known: &Version| {
+            version
+                .supersedes(known)
+                .unwrap_or(version.text > known.text)
+        };
+        let is_newest = known.is_none_or(is_newer);
+        if is_newest {
+            self.others.insert(key, version.clone());
+        }
+        is_newest
+    }
+
     fn register(&mut self, id: String, patient: Patient, version: Version) -> Result<(), String> {
         let mut located = Located {
             version,
@@ -214,6 +246,12 @@ impl<'a> Server<'a> {
             former: Vec::new(),
         };
         if let Some(mut other) = self.patients.remove(&id) {
+            self.repeated.extend(
+                located
+                    .version
+                    .repeats(&other.version)
+                    .then_some(Kind::Patient),
+            );
             if !located.version.supersedes(&other.version)? {
                 std::mem::swap(&mut located, &mut other);
             }
@@ -230,7 +268,9 @@ impl<'a> Server<'a> {
             self.skip(Skip::Bounds);
         }
         let Some(stay) = id.and_then(|id| self.labels.index_of(id)) else {
-            self.relate(id, &admission);
+            if self.is_newest(Kind::Encounter, id, &admission.version) {
+                self.relate(id, &admission);
+            }
             self.skip(match admission.version.is_withdrawn {
                 true => Skip::UnlabelledChange,
                 false => Skip::UnlabelledEncounter,
@@ -241,7 +281,11 @@ impl<'a> Server<'a> {
         let subject = Subject::of(&admission.encounter.subject, labelled);
         let version = admission.version.clone();
         self.subjects.push((version, stay, subject));
-        match self.admissions.get(&stay) {
+        let earlier = self.admissions.get(&stay);
+        if earlier.is_some_and(|earlier| admission.version.repeats(&earlier.version)) {
+            self.repeated.insert(Kind::Encounter);
+        }
+        match earlier {
             Some(earlier) if !admission.version.supersedes(&earlier.version)? => {}
             _ => {
                 self.relate(id, &admission);
@@ -312,6 +356,9 @@ impl<'a> Server<'a> {
             return Ok(());
         };
         let earlier = &self.observations[index];
+        if observed.version.repeats(&earlier.version) {
+            self.repeated.insert(Kind::Observation);
+        }
         if observed.version.supersedes(&earlier.version)? {
             let has_left = is_withdrawn || observed.is_labelled();
             if has_left && !earlier.is_labelled() && !earlier.version.is_withdrawn {

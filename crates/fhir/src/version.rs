@@ -40,6 +40,11 @@ impl Version {
         }
     }
 
+    /// Whether an earlier export has this very version.
+    pub fn repeats(&self, earlier: &Self) -> bool {
+        self.text == earlier.text && self.export > earlier.export
+    }
+
     /// Whether this takes the place of a version that was read before it.
     pub fn supersedes(&self, earlier: &Self) -> Result<bool, String> {
         let age = |version: &Self| Age {
