@@ -79,6 +79,24 @@ def test_a_copy_with_another_first_hour_gets_a_draft_when_either_patient_is_eras
     assert client.drafts() == []
 
 
+@pytest.mark.parametrize(("first", "moved", "others"), [("V-7781", "v-07781", 0), ("7", "7", 40)])
+def test_a_stay_that_was_corrected_as_it_moved_gets_a_draft_if_ids_seem_unique(
+    net: Federation, first: str, moved: str, others: int
+) -> None:
+    post(net, stay("bob", first) + "".join(stay(f"p{n}", str(10 + n)) for n in range(others)))
+    assert post(net, stay("anna", moved, 81))["stays_duplicated"] == [1]
+    net.erase("site-1", ["anna"], "complete")
+    client = tamsin.Client.from_cluster(net.folder)
+    (draft,) = eventually(client.drafts)
+    client.approve_draft(draft["id"])
+    eventually(lambda: net.persist("site-1", "/v1/status")["records"] == 2 * others)
+
+
+def test_long_ids_that_many_patients_share_load_without_remark(net: Federation) -> None:
+    table = "".join(stay(f"p{n}", f"day-{100 + n // 2}", 60 + n) for n in range(40))
+    assert post(net, table) == {"stored": 80, "unchanged": 0, "suppressed": 0}
+
+
 def declare_unique(net: Federation) -> Federation:
     net.kill("site-1")
     settings = net.folder / "site-1/site.toml"
@@ -133,7 +151,7 @@ def test_a_table_with_one_unique_encounter_under_two_patients_stores_neither(net
 
 def test_copies_from_before_the_declaration_are_named_and_can_be_sent_again(net: Federation) -> None:
     table = stay("a", "5501") + stay("b", "5501", 81)
-    assert "stays_duplicated" not in post(net, table)
+    assert post(net, table)["stored"] == 4
     assert post(declare_unique(net), table)["stays_duplicated"] == [1, 3]
     net.lose_disk("site-1")
     net.start("site-1").settle()

@@ -72,7 +72,8 @@ class Hospital:
     def export(self, hour: int, request: str, resources: list[Resource]) -> Path:
         (folder := self.folder / f"export-{hour}").mkdir()
         (folder / "all.ndjson").write_text("\n".join(map(json.dumps, resources)))
-        manifest = {"transactionTime": at(hour), "request": f"{SERVER}/{request}", "output": []}
+        files = [{"type": kind, "url": kind} for kind in sorted({it["resourceType"] for it in resources})]
+        manifest = {"transactionTime": at(hour), "request": f"{SERVER}/{request}", "output": files}
         (folder / "manifest.json").write_text(json.dumps(manifest))
         return folder
 
@@ -81,7 +82,11 @@ class Hospital:
         folder = self.export(hour, "$export", resources)
         (folder / "manifest.json").unlink()
         kickoff = {"exportUrl": f"{SERVER}/$export", "requestParameters": parameters}
-        events = [("kickoff", kickoff), ("status_complete", {"transactionTime": at(hour)})]
+        events: list[tuple[str, Resource]] = [("kickoff", kickoff), ("status_complete", {"transactionTime": at(hour)})]
+        for kind in sorted({it["resourceType"] for it in resources}):
+            file = {"fileUrl": kind, "resourceType": kind}
+            events += [("download_request", file), ("download_complete", file)]
+        events.append(("export_complete", {}))
         lines = [json.dumps({"eventId": name, "eventDetail": detail}) for name, detail in events]
         (folder / "log.ndjson").write_text("\n".join(lines))
         return folder
@@ -232,7 +237,9 @@ def test_named_files_bring_no_other_folder(hospital: Hospital) -> None:
 
 def test_a_file_may_begin_with_its_log(hospital: Hospital) -> None:
     kickoff = {"eventId": "kickoff", "eventDetail": {"exportUrl": f"{SERVER}/$export"}}
-    assert hospital.load(hospital.export(1, "$export", [kickoff, *BOTH])) == (0, 2)
+    file = hospital.export(1, "$export", BOTH) / "all.ndjson"
+    file.write_text(f"{json.dumps(kickoff)}\n{file.read_text()}")
+    assert hospital.load(file.parent) == (0, 2)
 
 
 def test_fresh_patients_undo_no_retraction(hospital: Hospital) -> None:
@@ -434,7 +441,7 @@ def test_one_more_export_makes_no_reinstated_stay_older(hospital: Hospital) -> N
 def test_a_file_that_the_log_lists_must_be_there(hospital: Hospital) -> None:
     folder = hospital.download(2, {}, BOTH)
     with open(folder / "log.ndjson", "a") as log:
-        for url, count in [("first", 2), ("second", 1)]:
+        for url, count in [("Observation", 2), ("second", 1)]:
             for name, detail in [
                 ("request", {"resourceType": "Observation"}),
                 ("complete", {"resourceCount": count}),
@@ -679,6 +686,38 @@ def test_no_export_from_before_a_fresh_start_returns_beside_it(hospital: Hospita
     hospital.net.kill("site-1")
     hospital.net.start("site-1")
     assert hospital.load(old, fresh, "--fhir-partial") == (1, 2)
+
+
+def test_a_failed_download_replaces_nothing(hospital: Hospital) -> None:
+    assert hospital.load(hospital.export(2, "$export", [*BOTH, pulse("anna", 1, 90)])) == (0, 3)
+    log = hospital.download(3, {}, BOTH) / "log.ndjson"
+    log.write_text(log.read_text().replace("export_complete", "status_error"))
+    for flags in [[], ["--fhir-partial"]]:
+        assert hospital.load(log.parent, "--fhir-replace", *flags) == (1, 3)
+
+
+def test_the_results_of_a_stay_are_not_stored_under_its_admission_too(hospital: Hospital) -> None:
+    def load(*encounters: str) -> tuple[int, int]:
+        rows = [f"anna,{name},\n" for name in encounters]
+        hospital.labels.write_text("patient_id,encounter_id,sepsis_onset\n" + "".join(rows))
+        return hospital.load(full)
+
+    part = encounter("anna") | {"partOf": {"reference": "Encounter/admission"}}
+    full = hospital.export(1, "$export", [BOTH[0], part, encounter("anna") | {"id": "admission"}, BOTH[2]])
+    assert [load("e-anna", "admission"), load("e-anna"), load("admission")] == [(1, 0), (0, 1), (1, 1)]
+    erase = [TAMSIN, "erase", hospital.net.folder / "site-1", f"{SERVER}|anna", "--stay", "e-anna", "--yes"]
+    subprocess.run(erase, check=True)
+    assert load("admission") == (0, 0)
+
+
+def test_a_second_system_for_one_server_is_refused_or_reported(hospital: Hospital) -> None:
+    results = [pulse("anna", 0, 80) | {"encounter": {"reference": "Encounter/V-55123"}}]
+    full = hospital.export(1, "$export", [BOTH[0], encounter("anna") | {"id": "V-55123"}, *results])
+    hospital.labels.write_text("patient_id,encounter_id,sepsis_onset\nanna,V-55123,\n")
+    command = [TAMSIN, "load", hospital.net.folder / "site-1", full, "--fhir-labels", hospital.labels]
+    systems = [SERVER, f"{SERVER}/", "https://other.example/fhir"]
+    loads = [subprocess.run([*command, "--fhir-id-system", system], check=False) for system in systems]
+    assert [done.returncode for done in loads] == [0, 1, 4]
 
 
 ARCHIVE = "58204880-series"

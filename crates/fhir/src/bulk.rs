@@ -34,6 +34,8 @@ const UNITS_SHOWN: usize = 20;
 /// Sepsis may begin on a ward weeks before intensive care, but a wrong year is further off than this.
 const ONSET_DISTANCE_MAX: SignedDuration = SignedDuration::from_hours(180 * 24);
 
+const FIRST_HOUR_MAX: u32 = 180 * 24;
+
 /// Why an export cannot be loaded. The text names a file and a line, never a patient or a value.
 #[derive(Debug, thiserror::Error)]
 pub enum ExportError {
@@ -133,6 +135,7 @@ pub fn read_export_as_of(
     for (number, mut download) in oldest_first(exports)?.into_iter().enumerate() {
         let parse = |text: &str, version| Line::parse(text, version, mapping, &labels);
         download.read(number, parse, |line, text| server.take(line?, text))?;
+        server.horizons.push(download.horizon());
         gaps.extend(download.gaps());
         server.date_retractions(download.as_of());
         let repeated = std::mem::take(&mut server.repeated);
@@ -230,9 +233,24 @@ pub fn read_export_as_of(
     check_observations(&server, &sorting, &mut export)?;
     let (mut headless, mut unconfirmed) = (Vec::new(), Vec::new());
     let (mut cut, mut outlived) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+    let mut overlapping = sorting.overlapping();
     for (index, (stay, past)) in labels.stays.iter().zip(pasts).enumerate() {
         if let Some(period) = &sorting.periods[index] {
-            let (beginning, hours) = (past.beginning(period.start), past.last_hour());
+            if let Some(other) = overlapping[index].iter().find_map(|id| labels.index_of(id)) {
+                let reason = format!(
+                    "this Encounter and that of line {} cover the same hours, and one is a part of \
+                     the other, so their results would be stored twice; label only the stay in \
+                     intensive care",
+                    labels.stays[other].line
+                );
+                return Err(bad_line(labels_file, stay.line, reason));
+            } else if past.first_hour() > Some(FIRST_HOUR_MAX) && !begins_with_increment {
+                let reason = "this stay's first result is over 180 days after its start, so \
+                              period.start may be a placeholder or a slip; mend the export, or take \
+                              this line out";
+                return Err(bad_line(labels_file, stay.line, reason));
+            }
+            let (beginning, hours) = (past.beginning(period.start, &timeline), past.last_hour());
             if beginning.is_some_and(|beginning| coverage.lacks_beginning_of(&beginning)) {
                 cut.push(stay.line);
             }
@@ -265,7 +283,8 @@ pub fn read_export_as_of(
             .last_date()
             .filter(|_| sorting.periods[index].is_none());
         let as_of = past.as_of(&coverage, &timeline);
-        let (mut rows, provenance) = past.finish(stay.onset, &timeline);
+        let (mut rows, mut provenance) = past.finish(stay.onset, &timeline);
+        provenance.overlapping = std::mem::take(&mut overlapping[index]);
         if rows.is_empty() {
             rows.push(Row {
                 label: Some(false),
@@ -287,8 +306,8 @@ pub fn read_export_as_of(
     export
         .gaps
         .extend(gap_in_stays(labels_file, &headless, reason));
-    let reason = "began before the _since of a new Group, and no earlier export has them; name that \
-                  Group's full export too";
+    let reason = "began before the _since of a new Group, or before their patients joined the Group, \
+                  and no earlier export has them; name a full export of that Group too";
     export.gaps.extend(gap_in_stays(labels_file, &cut, reason));
     for (number, lines) in outlived {
         let reason = format!(
@@ -401,10 +420,7 @@ fn check_observations<'a>(
         if version.is_withdrawn || is_stay_withdrawn {
             continue;
         }
-        let nearest = sorting
-            .place(observed)
-            .map(|(_, placement)| placement)
-            .min();
+        let nearest = sorting.place(observed);
         match nearest {
             Some(Placement::Within) => {}
             Some(Placement::OtherEncounter) => count(Skip::OtherEncounter, readings.measurements()),
@@ -413,6 +429,7 @@ fn check_observations<'a>(
             }
             Some(Placement::Before) => count(Skip::BeforeAdmission, readings.measurements()),
             Some(Placement::After) => count(Skip::AfterStay, readings.measurements()),
+            Some(Placement::Postdated) => count(Skip::Postdated, readings.measurements()),
             Some(Placement::LongBefore) | None => {
                 count(Skip::UnlabelledObservation, 1);
                 continue;
@@ -484,8 +501,8 @@ fn check_stay(
         return Err(lacks("Encounter"));
     }
     let start = period.start.ok_or(
-        "this Encounter's period.start is missing, or does not give the day; mend the export, or \
-         take this line out",
+        "this Encounter's period.start is missing, is a placeholder, or does not give the day; mend \
+         the export, or take this line out",
     )?;
     let after_stay = |onset: Moment| match period.end {
         Some(end) => Some(onset.since(end)),
@@ -502,12 +519,11 @@ fn check_stay(
     }
     let located = server.patients.get(stay.patient.expose());
     let patient = located.map(|located| &located.patient);
-    let is_unreadable = |it: &Patient| it.birth_date.is_some() && it.born().is_none();
-    let gender = patient.and_then(|patient| patient.gender.as_deref());
+    let is_unreadable = |it: &Patient| it.birth_date.is_some() && it.age_on(start.day).is_none();
     let doubts = [
         (patient.is_some_and(is_unreadable), Skip::BirthDate),
         (
-            !matches!(gender, None | Some("male" | "female" | "other" | "unknown")),
+            patient.is_some_and(Patient::has_unreadable_gender),
             Skip::Gender,
         ),
         (start.instant.is_none(), Skip::TimeOfAdmission),

@@ -1,9 +1,9 @@
 //! One stay's observations, binned into hours.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
+use jiff::Timestamp;
 use jiff::tz::TimeZone;
-use jiff::{Timestamp, Unit};
 use tamsin_records::{MEASUREMENT_COUNT, Row};
 
 use crate::error::ChartError;
@@ -28,6 +28,8 @@ struct Reading {
 #[derive(Default)]
 pub(crate) struct Readings {
     usable: Vec<Reading>,
+    /// The results that have no usable value. Each may still take the place of an earlier report's.
+    voids: Vec<Reading>,
     /// Why each value that the model needs cannot be read.
     pub errors: Vec<ChartError>,
     /// The codes of the values that are not in the mapping, or are not quantities.
@@ -62,16 +64,17 @@ impl Readings {
                 continue;
             };
             let value = rule.read(given.quantity);
+            let reading = |time, value| Reading {
+                time,
+                standing,
+                column: (rule.column.index()).expect("a mapping names only measurements"),
+                value,
+            };
+            if let (Err(_), Some(time)) = (&value, time.filter(|_| !given.is_qualified)) {
+                readings.voids.push(reading(time, f32::NAN));
+            }
             match (value, time) {
-                (Ok(value), Some(time)) => readings.usable.push(Reading {
-                    time,
-                    standing,
-                    column: rule
-                        .column
-                        .index()
-                        .expect("a mapping names only measurements"),
-                    value,
-                }),
+                (Ok(value), Some(time)) => readings.usable.push(reading(time, value)),
                 (Ok(_), None) => readings.errors.push(match observation.is_untimed() {
                     true => ChartError::Untimed(rule.column),
                     false => ChartError::BadTime(rule.column),
@@ -103,6 +106,8 @@ impl Readings {
 #[derive(Default)]
 pub struct Chart {
     readings: Vec<Reading>,
+    /// For each time and measurement, the greatest standing of a result without a usable value.
+    voids: HashMap<(Timestamp, usize), Standing>,
 }
 
 impl Chart {
@@ -113,13 +118,29 @@ impl Chart {
             return Vec::new();
         }
         let readings = Readings::of(mapping, observation);
-        self.readings.extend(readings.usable);
+        self.extend(&readings);
         readings.errors
     }
 
     /// Takes readings for a load.
     pub(crate) fn extend(&mut self, readings: &Readings) {
         self.readings.extend(&readings.usable);
+        for void in &readings.voids {
+            let known = self
+                .voids
+                .entry((void.time, void.column))
+                .or_insert(void.standing);
+            *known = void.standing.max(*known);
+        }
+    }
+
+    /// Takes out each reading that a later report has corrected to no usable value. Call it once all
+    /// have been added.
+    pub(crate) fn drop_voided(&mut self) {
+        self.readings.retain(|reading| {
+            let void = self.voids.get(&(reading.time, reading.column));
+            !void.is_some_and(|void| void.revises(reading.standing))
+        });
     }
 
     /// The time of the newest reading.
@@ -212,15 +233,8 @@ fn hour_of(time: Timestamp, admitted: Timestamp) -> i64 {
 /// A row's values with only age at admission and sex filled in.
 fn demographics(patient: &Patient, admitted: Timestamp) -> [f32; MEASUREMENT_COUNT] {
     let day = admitted.to_zoned(TimeZone::UTC).date();
-    let age = patient
-        .born()
-        .and_then(|born| day.since((Unit::Year, born)).ok())
-        .map(|age| age.get_years().into());
-    let gender = match patient.gender.as_deref() {
-        Some("male") => Some(1.0),
-        Some("female") => Some(0.0),
-        _ => None,
-    };
+    let age = patient.age_on(day).map(f32::from);
+    let gender = patient.is_male().map(f32::from);
     let mut values = [f32::NAN; MEASUREMENT_COUNT];
     for (name, value) in [("Age", age), ("Gender", gender)] {
         if let (Some(column), Some(value)) = (column_index(name), value) {

@@ -7,13 +7,14 @@ use std::collections::{BTreeMap, HashMap};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use jiff::Timestamp;
+use jiff::{SignedDuration, Timestamp};
 
 use crate::bulk::{ExportError, bad_line};
 use crate::inventory::{DELETIONS, Found, Listing, differences};
 use crate::log::{Run, Verdict, begins_as_log, is_event, is_log, read_log};
 use crate::manifest::{Page, is_manifest};
 use crate::request::{Kind, Request};
+use crate::stay::CLOCK_SKEW;
 use crate::text::read_lines;
 use crate::version::Version;
 
@@ -191,11 +192,13 @@ impl Download {
     fn answers(&self) -> Vec<Answer> {
         let mut answers = self.answers_by_manifests();
         let manifests = answers.len();
+        let mut unlogged = Vec::from_iter(self.pages.iter().map(|page| &page.request));
+        unlogged.retain(|page| !self.runs.iter().any(|run| run.request.is_quoted_by(page)));
         // A download into the same folder takes the place of those that asked for no more.
         let is_current = |&(place, run): &(usize, &Run)| {
             let runs = self.runs.iter().map(|it| &it.request).enumerate();
             let runs = runs.map(|(other, request)| (request, other > place));
-            let mut rivals = runs.chain(self.pages.iter().map(|page| (&page.request, false)));
+            let mut rivals = runs.chain(unlogged.iter().map(|&request| (request, false)));
             !rivals.any(|(rival, is_logged_later)| {
                 let times = rival.taken.zip(run.request.taken).filter(|(a, b)| a != b);
                 times.map_or(is_logged_later, |(its, own)| its > own) && rival.covers(&run.request)
@@ -268,6 +271,15 @@ impl Download {
     /// The time up to which the manifests or logs say that the export has every change.
     pub fn as_of(&self) -> Option<Timestamp> {
         self.requests().iter().filter_map(Request::as_of).min()
+    }
+
+    /// The time after which none of its results can have been taken. It allows for a wrong time zone.
+    pub fn horizon(&self) -> Timestamp {
+        let taken = self.requests().iter().filter_map(|it| it.taken).max();
+        let taken = taken.and_then(|it| it.checked_add(SignedDuration::from_hours(24)).ok());
+        taken
+            .into_iter()
+            .fold(Timestamp::now() + CLOCK_SKEW, Ord::min)
     }
 
     /// What the manifests and logs show to be wrong, without a look at the resources.

@@ -85,21 +85,27 @@ pub(crate) struct Period {
 
 impl Period {
     pub fn start(&self) -> Option<Moment> {
-        Moment::parse(self.start.as_ref()?)
+        Moment::of_event(self.start.as_ref()?)
     }
 
     pub fn end(&self) -> Option<Moment> {
-        Moment::parse(self.end.as_ref()?)
+        Moment::of_event(self.end.as_ref()?)
     }
 
     /// Whether it has an end that is neither a date alone nor an instant.
     fn has_unreadable_end(&self) -> bool {
-        self.end.as_deref().is_some_and(Moment::is_unreadable)
+        self.end.as_deref().is_some_and(Moment::is_unreadable) && !self.has_placeholder_end()
+    }
+
+    /// Some servers write an open end as a day in 9999, or in 1900.
+    fn has_placeholder_end(&self) -> bool {
+        self.end.as_deref().and_then(Moment::parse).is_some() && self.end().is_none()
     }
 
     /// The text of its end, or else of its start.
     pub fn latest(&self) -> Option<&str> {
-        self.end.as_deref().or(self.start.as_deref())
+        let end = self.end.as_deref().filter(|_| !self.has_placeholder_end());
+        end.or(self.start.as_deref())
     }
 }
 
@@ -169,6 +175,12 @@ impl Whereabouts {
     /// Whether the patient is still there.
     pub fn is_active(&self) -> bool {
         is_among(self.status.as_deref(), &["active"])
+    }
+
+    /// Whether both are beds, or both rooms.
+    pub fn is_of_the_size_of(&self, other: &Self) -> bool {
+        let mut codes = self.physical_type.codes();
+        codes.any(|(_, code)| other.physical_type.codes().any(|(_, its)| its == code))
     }
 
     /// Some servers list a room and a bed beside the unit that they are in.

@@ -38,6 +38,8 @@ pub(crate) enum Care {
     Unknown,
     /// It has a name or a type, and neither speaks of intensive care.
     Other,
+    /// The same, and it lies in another Location that is known and is no unit of intensive care.
+    Elsewhere,
     Intensive,
 }
 
@@ -87,7 +89,13 @@ impl<'a> Hospital<'a> {
         };
         let care_at = |place: &Place| {
             let enclosing = successors(find(&place.reference), |inner| find(&inner.part_of));
-            let cares = enclosing.take(DEPTH_MAX).map(|location| location.care);
+            let cares = enclosing
+                .take(DEPTH_MAX)
+                .enumerate()
+                .map(|(depth, location)| match (depth, location.care) {
+                    (1.., Care::Other) => Care::Elsewhere,
+                    (_, care) => care,
+                });
             cares.fold(self.care_by_reference(place), Care::max)
         };
         let begun = encounter.location.iter().filter(|entry| entry.has_begun());

@@ -13,7 +13,7 @@ use tamsin_records::{Column, Columns, MEASUREMENTS};
 
 use crate::error::ChartError;
 use crate::observation::{Observation, Quantity, Value};
-use crate::pressure::is_other_pressure;
+use crate::pressure::{is_other_pressure, is_venous_gas};
 use crate::resources::{Concept, LOINC, Lenient, code_system};
 use crate::text::open_text;
 use crate::units::plain_spelling;
@@ -245,7 +245,12 @@ impl Mapping {
             None => !RELATED_CODES.contains_key(code),
         };
         let around = std::iter::once(&observation.code).chain(observation.body_site());
-        if !code.loinc_codes().any(is_foreign) && !is_other_pressure(rule.column, code, around) {
+        let is_elsewhere = is_other_pressure(rule.column, code, around)
+            || is_venous_gas(
+                rule.column,
+                std::iter::once(code).chain(observation.body_site()),
+            );
+        if !code.loinc_codes().any(is_foreign) && !is_elsewhere {
             return Some(rule);
         }
         // Only a code that the hospital itself has added to the mapping settles the doubt.

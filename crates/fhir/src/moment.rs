@@ -25,6 +25,12 @@ impl Moment {
         })
     }
 
+    /// As [`Self::parse`], but nothing for what databases write for want of a time, such as a day in
+    /// 1900, 1970 or 9999. Exports for research move their dates by a few centuries at most.
+    pub fn of_event(text: &str) -> Option<Self> {
+        Self::parse(text).filter(|it| (1971..2900).contains(&it.day.year()))
+    }
+
     /// Whether `text` is too short to have a time of day.
     pub fn is_date_alone(text: &str) -> bool {
         text.len() <= DATE_BYTES

@@ -121,12 +121,13 @@ impl Observation {
 
     /// When it held true, if that is known to the day or better.
     pub(crate) fn time(&self) -> Option<Moment> {
-        Moment::parse(self.effective()?)
+        Moment::of_event(self.effective()?)
     }
 
-    /// Whether it gives no time of day, which FHIR allows.
+    /// Whether it gives no time of day, which FHIR allows, or only a placeholder.
     pub(crate) fn is_untimed(&self) -> bool {
-        self.effective().is_none_or(Moment::is_date_alone)
+        let is_placeholder = |text| Moment::parse(text).is_some() && self.time().is_none();
+        (self.effective()).is_none_or(|text| Moment::is_date_alone(text) || is_placeholder(text))
     }
 
     fn effective(&self) -> Option<&str> {

@@ -72,6 +72,11 @@ fn only<T: PartialEq>(mut items: impl Iterator<Item = T>) -> Option<T> {
     items.all(|item| item == first).then_some(first)
 }
 
+/// Whether two addresses differ only in what a proxy or a person may write differently.
+pub fn is_same_address(one: &str, other: &str) -> bool {
+    one.contains("://") && other.contains("://") && comparable(one) == comparable(other)
+}
+
 /// An address without what a proxy or a person may write differently: the scheme, the host's case,
 /// a default port and a last slash.
 fn comparable(address: &str) -> String {

@@ -23,7 +23,7 @@ pub(crate) struct Past {
     rows: Vec<Row>,
     /// Each hour that has ever had a value, with those cells withdrawn.
     ever: BTreeMap<u32, Row>,
-    corrected: BTreeSet<(u32, u8)>,
+    corrected: Vec<(u32, u8)>,
     /// When the first hour now begins.
     admitted: Option<Timestamp>,
     provenance: Provenance,
@@ -68,12 +68,20 @@ struct Said {
 
 impl Past {
     /// Nothing if the stay has no start or no result.
-    pub fn beginning(&self, start: Option<Moment>) -> Option<Beginning> {
+    pub fn beginning(&self, start: Option<Moment>, timeline: &Timeline) -> Option<Beginning> {
+        let mut exports = self.presence.iter();
+        let first = exports.find(|(_, it)| it.kinds.contains(&Kind::Encounter));
         Some(Beginning {
             start: start?,
             first_result: self.first_result?,
             first_export: self.first_export?,
+            first_seen: first.and_then(|(&export, _)| timeline.as_of(export)),
         })
+    }
+
+    /// The first hour that has a value now.
+    pub fn first_hour(&self) -> Option<u32> {
+        self.rows.first().map(|row| row.hour)
     }
 
     /// The last hour that has ever had a value.
@@ -146,6 +154,7 @@ impl Past {
                 }
             }
         }
+        self.corrected.sort_unstable();
         let labelled = self.ever.into_values().map(|row| Row {
             label: Some(label(row.hour, self.admitted, onset)),
             ..row
@@ -153,7 +162,7 @@ impl Past {
         let provenance = Provenance {
             reaches: timeline.reaches(&self.presence),
             first_ms: timeline.first_ms(&self.presence),
-            corrected: self.corrected.into_iter().collect(),
+            corrected: self.corrected,
             onset_ms: onset.map(Timestamp::as_millisecond),
             ..self.provenance
         };
@@ -168,7 +177,7 @@ impl Past {
             let new = new.map_or(Row::empty(old.hour), |place| rows[place]);
             for (column, (old_value, value)) in (0..).zip(old.values.into_iter().zip(new.values)) {
                 if old_value.is_finite() && old_value.to_bits() != value.to_bits() {
-                    self.corrected.insert((old.hour, column));
+                    self.corrected.push((old.hour, column));
                     revises = true;
                 }
             }
@@ -275,11 +284,10 @@ pub(crate) fn add_export<'a>(
         };
         own.into_iter()
             .for_each(|stay| has_joined(stay, Part::OwnResults));
-        let stays = Vec::from_iter(sorting.stays_of(observed));
-        for &stay in stays.iter().filter(|&&stay| Some(stay) != own) {
-            has_joined(stay, Part::OtherResults);
-        }
-        for stay in stays {
+        if let Some(stay) = sorting.stay_of(observed) {
+            if Some(stay) != own {
+                has_joined(stay, Part::OtherResults);
+            }
             all_said[stay].chart.extend(&observed.readings);
             pasts[stay].note_result(observed);
         }
@@ -304,6 +312,7 @@ pub(crate) fn add_export<'a>(
                 said.add(part, version);
             }
         }
+        said.chart.drop_voided();
         let (chart, period) = (std::mem::take(&mut said.chart), &sorting.periods[index]);
         past.was_withdrawn |= period.is_none();
         let turn = admission.filter(|_| past.was_withdrawn);

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use jiff::{SignedDuration, Timestamp};
+use jiff::Timestamp;
 use tamsin_records::{Column, GAP_HOURS, Row};
 
 use crate::chart::Chart;
@@ -20,13 +20,13 @@ use crate::origin::Origin;
 use crate::resources::{
     Bundle, Entry, Identifier, Lenient, Patient, Reference, Resource, Target, refuse_modifiers,
 };
-use crate::stay::{LEAD_UP, Placement, StayPeriod};
+use crate::stay::{CLOCK_SKEW, LEAD_UP, Placement, StayPeriod};
 use crate::subject::has_number;
 use crate::version::Age;
 use crate::visits::Filing;
 
-/// How far the clock of an EHR or a monitor may be ahead of the site's.
-const CLOCK_SKEW: SignedDuration = SignedDuration::from_mins(5);
+/// How many Observations the service asks for, newest first.
+pub const OBSERVATIONS_ASKED: usize = 1000;
 const CODES_SHOWN: usize = 40;
 const OTHER_PATIENT: &str = "the EHR sent data of another patient";
 const WITHDRAWN_ENCOUNTER: &str =
@@ -56,6 +56,8 @@ pub struct Prefetched<'a> {
 pub enum Caveat {
     /// The search says that it found, or could have found, more.
     Incomplete,
+    /// The search found as many as were asked for, and they do not reach back to the stay's start.
+    CutShort,
     /// There is no Encounter, or its start cannot be read.
     NoAdmission,
     /// The stay's start is known only to the day.
@@ -68,6 +70,8 @@ pub enum Caveat {
     Postdated,
     /// There is no Patient, or its date of birth cannot be read.
     UnknownAge,
+    /// The Patient's gender is none of FHIR's.
+    UnreadableSex,
     /// A resource was used that does not say whose it is.
     Unattributed,
     /// A measurement from around the stay was left out, for its time or its encounter.
@@ -119,6 +123,15 @@ impl Caveat {
             Self::UnknownAge => (
                 "unknown_age",
                 "The EHR sent no readable date of birth, and the model is made for adults.",
+            ),
+            Self::UnreadableSex => (
+                Doubt::UNREADABLE_CODE,
+                "Left out: the patient's sex, which is none of male, female, other and unknown.",
+            ),
+            Self::CutShort => (
+                Doubt::MissingHistory.code(),
+                "The EHR sent as many observations as one call asks for, so the earliest of this \
+                 stay may be missing.",
             ),
             Self::Unattributed => (
                 "unattributed_data",
@@ -249,6 +262,7 @@ impl ChartedStay {
             visits: Vec::new(),
             now,
         };
+        let cut_at = cut_of(&bundle);
         let observations = stay.read_bundle(&mut bounds, bundle)?;
         if let Some(encounter) = &encounter {
             bounds
@@ -257,6 +271,15 @@ impl ChartedStay {
                 .add(encounter_id.unwrap_or_default(), encounter, false);
             stay.check_bounds(encounter);
             stay.period = StayPeriod::present(encounter, &bounds.hospital, now);
+        }
+        let reaches_start = |oldest: Option<Moment>| {
+            (oldest.zip(stay.period.start)).is_some_and(|(oldest, start)| oldest.precedes(start))
+        };
+        if cut_at.is_some_and(|oldest| !reaches_start(oldest)) {
+            stay.caveats.insert(Caveat::CutShort);
+        }
+        if patient.has_unreadable_gender() {
+            stay.caveats.insert(Caveat::UnreadableSex);
         }
         let mut chart = stay.chart(mapping, &bounds, &observations)?;
         if chart.disputes() > 0 {
@@ -445,6 +468,8 @@ impl ChartedStay {
         observations: &[Observation],
     ) -> Result<Chart, String> {
         let mut standing = Vec::new();
+        let is_postdated =
+            |time: &Moment| time.instant.is_some() && time.since(bounds.now) > CLOCK_SKEW;
         for observation in observations {
             let filing = bounds.filing(observation);
             let is_of_patient = names(&observation.subject, bounds.patient_id, bounds.patient);
@@ -453,7 +478,7 @@ impl ChartedStay {
             self.attribute(is_of_patient.or(by_encounter.then_some(true)))?;
             if !observation.is_withdrawn() {
                 let time = observation.time();
-                if let (Filing::Own, Some(time)) = (filing, time) {
+                if let (Filing::Own, Some(time)) = (filing, time.filter(|it| !is_postdated(it))) {
                     self.period.extend_to_own_observation(time);
                 }
                 standing.push((observation, filing, time));
@@ -466,8 +491,6 @@ impl ChartedStay {
         }
         let (mut chart, mut suspects) = (Chart::default(), Vec::new());
         for (observation, filing, time) in standing {
-            let is_postdated = time
-                .is_some_and(|time| time.instant.is_some() && time.since(bounds.now) > CLOCK_SKEW);
             let caveat = match self.period.place(filing, time) {
                 Placement::LongBefore => {
                     self.earlier += 1;
@@ -477,7 +500,8 @@ impl ChartedStay {
                     self.before_intensive_care += 1;
                     continue;
                 }
-                _ if is_postdated => Some(Caveat::Postdated),
+                _ if time.as_ref().is_some_and(is_postdated) => Some(Caveat::Postdated),
+                Placement::Postdated => Some(Caveat::Postdated),
                 Placement::Before | Placement::After | Placement::OtherEncounter => {
                     Some(Caveat::OutsideStay)
                 }
@@ -496,6 +520,7 @@ impl ChartedStay {
                 }
             }
         }
+        chart.drop_voided();
         // A corrected or calculated value comes beside the plain one, and then nothing is lost.
         let measured = chart.measured();
         for (column, code, instant) in suspects {
@@ -539,6 +564,26 @@ impl ChartedStay {
         }
         suspected
     }
+}
+
+/// If the search may have stopped at the count that was asked for, the time back to which it has all.
+/// That is unknown unless the server has sorted it.
+fn cut_of(bundle: &Bundle) -> Option<Option<Moment>> {
+    let times = Vec::from_iter(
+        bundle
+            .entry
+            .iter()
+            .filter_map(|entry| match entry.resource()? {
+                Resource::Observation(observation) => Some(observation.time()),
+                _ => None,
+            }),
+    );
+    let is_full = [times.len(), bundle.entry.len()].contains(&OBSERVATIONS_ASKED);
+    (is_full && bundle.total.is_none()).then(|| {
+        let times = Vec::from_iter(times.into_iter().flatten());
+        let is_sorted = times.is_sorted_by(|one, next| !one.precedes(*next));
+        times.last().copied().filter(|_| is_sorted)
+    })
 }
 
 /// `7` for both `7` and `Patient/7`, if that is the `resource_type`.

@@ -9,6 +9,9 @@ use crate::resources::{Concept, LOINC, SNOMED};
 
 const COLUMNS: [&str; 3] = ["SBP", "MAP", "DBP"];
 
+const ARTERIAL_GASES: [&str; 3] = ["PaCO2", "SaO2", "O2Sat"];
+const VENOUS_WORDS: [&str; 6] = ["venous", "vein", "vbg", "svo", "scvo", "pvco"];
+
 /// Panels of the pulmonary artery, wedge, central venous, right atrial and left atrial pressures.
 const OTHER_PANELS: [&str; 5] = ["76284-9", "75994-4", "60985-9", "60996-6", "60988-3"];
 /// The pulmonary artery and trunk, the two ventricles and the two atria.
@@ -53,6 +56,16 @@ pub(crate) fn is_other_pressure<'a>(
                     !code.texts().chain(concept.texts()).any(says_arterial),
                 )
             }))
+}
+
+/// Whether `column` is a gas of arterial blood, and one of the `concepts` says that the blood is venous.
+pub(crate) fn is_venous_gas<'a>(
+    column: Column,
+    concepts: impl Iterator<Item = &'a Concept>,
+) -> bool {
+    let is_venous =
+        |text: &str| words(&text.to_lowercase()).any(|word| VENOUS_WORDS.contains(&word));
+    ARTERIAL_GASES.contains(&column.name()) && concepts.flat_map(Concept::texts).any(is_venous)
 }
 
 fn words(text: &str) -> impl Iterator<Item = &str> {

@@ -289,6 +289,10 @@ impl Selection {
         *self == Self::default()
     }
 
+    pub fn has_group(&self) -> bool {
+        !self.group.is_empty()
+    }
+
     /// Whether it is known to choose every resource that `other` does.
     pub fn includes(&self, other: &Self) -> bool {
         has_alternatives(&self.group, &other.group) && self.may_include(other)

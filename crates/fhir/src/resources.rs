@@ -1,6 +1,7 @@
 //! The few fields of FHIR R4 that Tamsin reads. None of these types can be printed.
 
-use jiff::civil::Date;
+use jiff::Unit;
+use jiff::civil::{Date, date};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use tamsin_records::is_padded;
@@ -120,7 +121,7 @@ struct BundleLink {
 }
 
 /// Lets one malformed part be left out without losing all that surrounds it.
-#[derive(PartialEq, Deserialize)]
+#[derive(Clone, PartialEq, Deserialize)]
 #[serde(untagged)]
 pub(crate) enum Lenient<T> {
     Read(T),
@@ -143,6 +144,9 @@ impl Bundle {
         relations.any(|relation| matches!(relation, "next" | "previous" | "prev"))
     }
 }
+
+/// An older age comes from a placeholder, or from a date that was moved to hide the real one.
+const AGE_MAX: i16 = 120;
 
 /// A FHIR Patient.
 #[derive(Clone, Default, Deserialize)]
@@ -170,6 +174,27 @@ impl Patient {
         ["", "-15", "-07-01"]
             .iter()
             .find_map(|rest| format!("{text}{rest}").parse().ok())
+    }
+
+    /// The age in whole years on `day`, unless the date of birth is missing, later, or a placeholder.
+    pub(crate) fn age_on(&self, day: Date) -> Option<i16> {
+        let born = self
+            .born()
+            .filter(|&born| born <= day && born > date(1900, 1, 1))?;
+        let years = day.since((Unit::Year, born)).ok()?.get_years();
+        (years <= AGE_MAX).then_some(years)
+    }
+
+    /// Whether the patient is male, if the gender is male or female.
+    pub(crate) fn is_male(&self) -> Option<bool> {
+        let gender = self.gender.as_deref();
+        is_among(gender, &["male", "female"]).then(|| is_among(gender, &["male"]))
+    }
+
+    /// Whether the gender is given, and is none of FHIR's.
+    pub(crate) fn has_unreadable_gender(&self) -> bool {
+        let gender = self.gender.as_deref();
+        gender.is_some() && !is_among(gender, &["male", "female", "other", "unknown"])
     }
 
     /// Whether the two have one sex and date of birth, and neither is known to be a twin.
@@ -242,6 +267,12 @@ pub(crate) struct Reference {
     kind: Option<String>,
     pub(crate) identifier: Option<Box<Identifier>>,
     display: Option<IgnoredAny>,
+    extension: Option<Box<Lenient<Vec<Extension>>>>,
+}
+
+#[derive(Clone, PartialEq, Deserialize)]
+struct Extension {
+    url: String,
 }
 
 /// How a reference names a Patient.
@@ -336,7 +367,13 @@ impl Reference {
         let number = search.and_then(|(_, search)| searched(search));
         let number = number.as_ref().or(self.identifier.as_deref());
         let by_number = || number?.visit_number().map(NamedEncounter::Number);
-        let unreadable = (*self != Self::default()).then_some(NamedEncounter::Unreadable);
+        let says_absent = |it: &Extension| it.url.ends_with("/data-absent-reason");
+        let is_absent =
+            |all: &Lenient<Vec<_>>| all.read().is_some_and(|it| it.iter().all(says_absent));
+        let says_nothing = (&self.reference, &self.kind, &self.identifier) == (&None, &None, &None)
+            && self.display.is_none()
+            && self.extension.as_deref().is_none_or(is_absent);
+        let unreadable = (!says_nothing).then_some(NamedEncounter::Unreadable);
         by_id.or_else(by_number).or(unreadable)
     }
 }

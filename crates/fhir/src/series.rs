@@ -21,6 +21,8 @@ pub(crate) struct Coverage {
     from: Option<String>,
     /// The manifests of the exports that may be increments, and do not show where they begin.
     unplaced: Vec<PathBuf>,
+    /// The `_since` of each increment of a Group, by its export's number.
+    group_sinces: HashMap<usize, Moment>,
 }
 
 /// The exports of one selection.
@@ -53,6 +55,8 @@ pub(crate) struct Beginning {
     pub first_result: Moment,
     /// The number of the first export of results that has its Encounter or a result.
     pub first_export: usize,
+    /// The time of the first export of any type that has its Encounter.
+    pub first_seen: Option<Timestamp>,
 }
 
 /// A stretch of time whose changes no export has.
@@ -71,6 +75,7 @@ impl Coverage {
             strands_of: HashMap::new(),
             from: None,
             unplaced: Vec::new(),
+            group_sinces: HashMap::new(),
         }
     }
 
@@ -95,6 +100,12 @@ impl Coverage {
         }
 
         let known = self.strands.iter().position(|it| it.selection == selection);
+        if let Some(since) = since.as_deref().and_then(moment)
+            && known.is_some()
+            && selection.has_group()
+        {
+            self.group_sinces.insert(number, since);
+        }
         let index = known.unwrap_or(self.strands.len());
         // A Group may get a new id each night, and a first wider filter may continue a narrower one.
         let is_akin = |it: &Strand| it.selection.may_include(&selection);
@@ -187,7 +198,8 @@ impl Coverage {
         own.or_else(|| ends.into_iter().min())?
     }
 
-    /// Whether a stay lacks its first hours because a new Group or filter has no full export.
+    /// Whether a stay lacks its first hours because a new Group or filter has no full export, or its
+    /// patient was not in the Group then.
     ///
     /// Some servers give a Group a new id each night, so its first increment may continue any export. It
     /// covers a stay that an earlier export has, and one of which it has the first hour itself.
@@ -197,7 +209,19 @@ impl Coverage {
             .get(&stay.first_export)
             .into_iter()
             .flatten();
-        let mut sinces = first.filter_map(|&index| self.strands[index].unproven_since);
+        // A server need not send the earlier results of a patient who has joined the Group since.
+        let has_joined = |since: &Moment| {
+            stay.first_seen
+                .is_some_and(|seen| Moment::from(seen).since(*since) >= HOUR)
+        };
+        let joined = self
+            .group_sinces
+            .get(&stay.first_export)
+            .copied()
+            .filter(has_joined);
+        let mut sinces = first
+            .filter_map(|&index| self.strands[index].unproven_since)
+            .chain(joined);
         stay.first_result.since(stay.start) >= HOUR
             && sinces.any(|since| since.since(stay.start) >= HOUR)
     }

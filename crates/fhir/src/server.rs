@@ -20,6 +20,7 @@ use crate::moment::Moment;
 use crate::request::Kind;
 use crate::resources::{Patient, Resource, is_resource_id, printable, refuse_modifiers};
 use crate::skip::{Skip, Skipped};
+use crate::stay::StayPeriod;
 use crate::subject::Subject;
 use crate::version::{Deletions, Envelope, Version};
 use crate::visits::NamedEncounter;
@@ -58,6 +59,13 @@ pub(crate) enum FiledUnder {
 }
 
 impl Observed {
+    /// Whether it is dated after its export. A stay that is too has had its dates moved, for research.
+    pub fn is_postdated(&self, server: &Server, stay: &StayPeriod) -> bool {
+        let horizon = Moment::from(server.horizons[self.version.export]);
+        let is_later = |time: Option<Moment>| time.is_some_and(|time| horizon.precedes(time));
+        is_later(self.time) && !is_later(stay.start)
+    }
+
     /// A version of which only the age matters: a deletion, or one of a patient without a label.
     pub fn unread(version: Version) -> Self {
         Self {
@@ -107,6 +115,10 @@ pub(crate) struct Server<'a> {
     /// The ids of the deleted Observations of which no export has a version, each with its export.
     pub unseen_deletions: HashMap<String, usize>,
     pub skipped: Skipped,
+    /// For each export, the time after which none of its results can have been taken.
+    pub horizons: Vec<Timestamp>,
+    /// The newest version of each Encounter without a label that may be a labelled patient's, by its id.
+    pub unlabelled: HashMap<String, Box<Encounter>>,
     /// The types of which a resource has come again from a later export, just as it was.
     pub repeated: BTreeSet<Kind>,
     /// The newest version of each Location and each Encounter without a label, by its type and id.
@@ -126,6 +138,8 @@ impl<'a> Server<'a> {
             observation_ids: HashMap::new(),
             unseen_deletions: HashMap::new(),
             skipped: Skipped::new(),
+            horizons: Vec::new(),
+            unlabelled: HashMap::new(),
             repeated: BTreeSet::new(),
             others: HashMap::new(),
         }
@@ -268,13 +282,18 @@ impl<'a> Server<'a> {
             self.skip(Skip::Bounds);
         }
         let Some(stay) = id.and_then(|id| self.labels.index_of(id)) else {
-            if self.is_newest(Kind::Encounter, id, &admission.version) {
-                self.relate(id, &admission);
-            }
             self.skip(match admission.version.is_withdrawn {
                 true => Skip::UnlabelledChange,
                 false => Skip::UnlabelledEncounter,
             });
+            if self.is_newest(Kind::Encounter, id, &admission.version) {
+                self.relate(id, &admission);
+                let patient = admission.encounter.subject.id_of("Patient");
+                if patient.is_none_or(|patient| !self.labels.stays_of(patient).is_empty()) {
+                    self.unlabelled
+                        .extend(id.map(|id| (id.into(), admission.encounter)));
+                }
+            }
             return Ok(());
         };
         let labelled = self.labels.stays[stay].patient.expose();

@@ -13,6 +13,7 @@ pub enum Skip {
     BeforeAdmission,
     BeforeIntensiveCare,
     AfterStay,
+    Postdated,
     OtherEncounter,
     Unreadable(String),
     TimeOfAdmission,
@@ -41,6 +42,7 @@ impl fmt::Display for Skip {
                 "readings from after a labelled stay, such as those on a ward or of a readmission to \
                  intensive care that has no Encounter of its own"
             }
+            Self::Postdated => "readings that are dated in the future, or after their export",
             Self::OtherEncounter => {
                 "readings from the time of a labelled stay that name another Encounter, which partOf \
                  does not connect with the stay's, or name one by a number or in a form that shows none"
@@ -50,7 +52,7 @@ impl fmt::Display for Skip {
                  count from their first reading"
             }
             Self::UnitInDoubt => {
-                "checks of when intensive care began, since the Encounter's locations do not show it, \
+                "checks of when intensive care began or ended, since the Encounter's locations do not show it, \
                  so those stays may count hours on other units; export Location too, or list your \
                  units under `intensive_care` in fhir.toml"
             }
@@ -61,7 +63,7 @@ impl fmt::Display for Skip {
             }
             Self::RetractionWithoutId => "retractions that have no id, and so take nothing back",
             Self::DeletedPatient => "deletions of Patients; only `tamsin erase` removes a patient",
-            Self::BirthDate => "stays' ages, because the Patient's birthDate is not written like 1960-01-31",
+            Self::BirthDate => "stays' ages, because the Patient's birthDate is a placeholder, follows the admission, or is not written like 1960-01-31",
             Self::Gender => "stays' sexes, because the Patient's gender is none of male, female, other and unknown",
             Self::Bounds => {
                 "statuses and times of Encounters, because they are not written as FHIR requires, with a \

@@ -60,6 +60,11 @@ impl Standing {
         self.reported.is_some_and(|it| it.clock != Clock::Universal)
     }
 
+    /// Whether it is a later report of the `other` result. Two final ones may be of two devices.
+    pub fn revises(self, other: Self) -> bool {
+        self.stage > other.stage || (self.stage == Stage::Corrected && self > other)
+    }
+
     /// Whether the times of their reports should order the two, and cannot be compared.
     pub fn is_incomparable_with(self, other: Self) -> bool {
         let clocks = self.reported.zip(other.reported);

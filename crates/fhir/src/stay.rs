@@ -18,8 +18,16 @@ pub(crate) const LEAD_UP: SignedDuration = SignedDuration::from_hours(24);
 /// A patient who is back in intensive care sooner than this, as after an operation, has one stay.
 const ABSENCE_MAX: SignedDuration = SignedDuration::from_hours(24);
 
+/// A result that names the Encounter may be dated after its end, but a wrong month is further off than this.
+const LATENESS_MAX: SignedDuration = SignedDuration::from_hours(21 * 24);
+/// How far the clock of an EHR or a monitor may be ahead of ours.
+pub(crate) const CLOCK_SKEW: SignedDuration = SignedDuration::from_mins(5);
+
 /// Bounds the work for each observation. A stay with more later Encounters ends at the first of them.
 const ABSENCES_MAX: usize = 256;
+
+/// Bounds the search for the move that ends a time in intensive care.
+const MOVES_MAX: usize = 64;
 
 /// One stay in intensive care. The default is that of an unknown Encounter, and has no bounds.
 #[derive(Default)]
@@ -53,10 +61,13 @@ pub(crate) enum Placement {
     /// It is of the stay's own Encounter or of the [`LEAD_UP`], and precedes the start.
     Before,
     After,
+    /// It is dated after the export that has it.
+    Postdated,
     LongBefore,
 }
 
 /// An unbroken time in intensive care, by an Encounter's locations.
+#[derive(PartialEq)]
 struct Spell {
     start: Moment,
     end: Option<Moment>,
@@ -89,13 +100,16 @@ impl StayPeriod {
             lacks_end: encounter.is_finished() && end.is_none(),
             ..Self::default()
         };
-        let spells = spells(&visited, start);
-        let Some(spell) = choose(&spells) else {
+        let stated = spells(&visited, start, None);
+        let Some(first) = stated.first() else {
             let care = care_throughout(encounter, &visited);
             stay.is_shown_intensive = care == Care::Intensive;
             stay.is_unit_in_doubt = care == Care::Other;
             return stay;
         };
+        let arrival = earliest_arrival(&visited, start, first);
+        let spells = spells(&visited, start, arrival);
+        let spell = choose(&spells).unwrap_or(first);
         stay.start = Some(start.map_or(spell.start, |start| start.later(spell.start)));
         stay.follows_other_care = stay.start != start;
         if let Some(left) = spell
@@ -111,11 +125,25 @@ impl StayPeriod {
                 .start()
                 .is_some_and(|came| came.precedes(spell.start));
             let is_unknown = *care == Care::Unknown
-                || (*care == Care::Other && hospital.lies_in_unknown_place(&entry.location));
+                || (*care != Care::Intensive && hospital.lies_in_unknown_place(&entry.location));
             is_unknown && is_earlier && stay.follows_other_care
         });
+        let lacks_start = |(entry, care): &(&Whereabouts, Care)| {
+            *care == Care::Intensive && entry.period.start().is_none()
+        };
+        let is_guessed = spells != stated || (arrival.is_none() && visited.iter().any(lacks_start));
+        stay.is_unit_in_doubt |= is_guessed || (spell.end.is_none() && may_have_left(&visited));
         stay.is_shown_intensive = true;
         stay
+    }
+
+    /// Whether the two share some time.
+    pub fn overlaps(&self, other: &Self) -> bool {
+        let begins_within = |one: &Self, other: &Self| {
+            one.start
+                .is_some_and(|start| other.end.is_none_or(|end| start.precedes(end)))
+        };
+        begins_within(self, other) && begins_within(other, self)
     }
 
     /// A finished Encounter without an end is taken to end at the last observation that names it.
@@ -151,7 +179,8 @@ impl StayPeriod {
         };
         let stay_time = since(self.start);
         // A result that names this Encounter may come in after its end.
-        let may_be_late = filing == Filing::Own && !self.precedes_other_care;
+        let may_be_late =
+            filing == Filing::Own && !self.precedes_other_care && since(self.end) <= LATENESS_MAX;
         let end = self.end.or(self.last_observed.filter(|_| self.lacks_end));
         let covers = |visit: &&Visit| {
             time.is_some_and(|time| !time.precedes(visit.start)) && !since(visit.end).is_positive()
@@ -175,17 +204,75 @@ impl StayPeriod {
     }
 }
 
-/// The times in intensive care that have a start and reach into the Encounter, oldest first.
-fn spells(visited: &[(&Whereabouts, Care)], encounter_start: Option<Moment>) -> Vec<Spell> {
+/// When the patient can first have been in a unit of intensive care that states no start: on leaving the
+/// last other unit before the `first` spell that states one, or else at the Encounter's `start`.
+fn earliest_arrival(
+    visited: &[(&Whereabouts, Care)],
+    start: Option<Moment>,
+    first: &Spell,
+) -> Option<Moment> {
+    let is_earlier = |entry: &Whereabouts| match entry.period.start() {
+        Some(came) => came.precedes(first.start),
+        None => entry
+            .period
+            .end()
+            .is_some_and(|left| !first.start.precedes(left)),
+    };
+    let others = visited
+        .iter()
+        .filter(|(entry, care)| *care != Care::Intensive && is_earlier(entry));
+    let mut ends = others.map(|(entry, _)| {
+        entry
+            .period
+            .end()
+            .filter(|&left| !first.start.precedes(left))
+    });
+    ends.try_fold(start.unwrap_or(first.start), |latest, left| {
+        Some(latest.later(left?))
+    })
+}
+
+/// Whether the patient may be in another place now, although no time of leaving intensive care is known.
+fn may_have_left(visited: &[(&Whereabouts, Care)]) -> bool {
+    let intensive = || visited.iter().filter(|(_, care)| *care == Care::Intensive);
+    let came = intensive().filter_map(|(entry, _)| entry.period.start());
+    let came = came.reduce(Moment::later);
+    let is_still_there = intensive().any(|(entry, _)| entry.is_active());
+    visited.iter().any(|(entry, care)| {
+        let is_later = match entry.period.start().zip(came) {
+            Some((start, came)) => came.precedes(start),
+            None => entry.is_active() && !is_still_there,
+        };
+        // A bed of which nothing more is known is taken to be in the unit that is still active.
+        let is_in_unit = is_still_there && entry.is_bed_or_room() && *care != Care::Elsewhere;
+        *care != Care::Intensive && is_later && entry.period.end().is_none() && !is_in_unit
+    })
+}
+
+/// The times in intensive care that reach into the Encounter, oldest first. An entry without a start
+/// begins at `arrival`, or is left out.
+fn spells(
+    visited: &[(&Whereabouts, Care)],
+    encounter_start: Option<Moment>,
+    arrival: Option<Moment>,
+) -> Vec<Spell> {
     let mut moves = Vec::from_iter(visited.iter().filter_map(|&(entry, care)| {
-        let is_unit = care == Care::Intensive || !entry.is_bed_or_room();
-        Some((entry.period.start().filter(|_| is_unit)?, entry, care))
+        let assumed = arrival.filter(|_| care == Care::Intensive);
+        Some((entry.period.start().or(assumed)?, entry, care))
     }));
     moves.sort_by_key(|(start, ..)| start.order());
     let mut spells: Vec<Spell> = Vec::new();
     for &(start, entry, _) in moves.iter().filter(|(.., care)| *care == Care::Intensive) {
         let next = moves.partition_point(|(other, ..)| other.order() <= start.order());
-        let next_move = moves.get(next).map(|(start, ..)| *start);
+        // A bed or a room may lie in this unit, but not in this bed.
+        let leaves = |(_, other, care): &&(_, &Whereabouts, Care)| {
+            *care >= Care::Elsewhere || !other.is_bed_or_room() || other.is_of_the_size_of(entry)
+        };
+        let next_move = moves[next..]
+            .iter()
+            .take(MOVES_MAX)
+            .find(leaves)
+            .map(|(start, ..)| *start);
         let is_still_there = entry.is_active();
         let end = entry.period.end().or(next_move.filter(|_| !is_still_there));
         match spells.last_mut() {
@@ -205,7 +292,11 @@ fn spells(visited: &[(&Whereabouts, Care)], encounter_start: Option<Moment>) -> 
 /// The care of an Encounter whose locations give intensive care no start. It is `Other` if there is
 /// any sign that some of its time was spent elsewhere.
 fn care_throughout(encounter: &Encounter, visited: &[(&Whereabouts, Care)]) -> Care {
-    let has = |wanted| visited.iter().any(|(_, care)| *care == wanted);
+    let has = |wanted| {
+        visited
+            .iter()
+            .any(|(_, care)| *care == wanted || (wanted, *care) == (Care::Other, Care::Elsewhere))
+    };
     let has_moved = visited.windows(2).any(|pair| {
         let (one, other) = (pair[0].0, pair[1].0);
         (&one.period, &one.status) != (&other.period, &other.status)

@@ -85,7 +85,7 @@ pub enum Fault {
     )]
     NotDate,
     #[error(
-        "a date of 1970-01-01 or earlier is taken for a placeholder; leave the cell empty if the \
+        "a date in 1970 or earlier is taken for a placeholder; leave the cell empty if the \
          date is not known"
     )]
     PlaceholderDate,
@@ -100,6 +100,8 @@ pub enum Fault {
     SecondDate,
     #[error("must be later than the hour before it")]
     OutOfOrder,
+    #[error("differs from an earlier row's; send the hours of one stay, or use /v1/predict/batch")]
+    SecondStay,
     #[error("appears twice")]
     Repeated,
     #[error("an earlier row has the same patient, encounter and hour, but other values")]

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Fault, is_null_marker};
 
 const EPOCH: Date = Date::constant(1970, 1, 1);
+const DAYS_IN_1970: i64 = 365;
 pub(crate) const SECONDS_A_DAY: i64 = 86_400;
 
 /// A date without a time or a zone, kept as the number of days since 1970.
@@ -49,12 +50,12 @@ impl Day {
     }
 
     /// The same for a number of days since 1970. Databases write 1900-01-01, 1970-01-01 or 9999-12-31
-    /// for want of a date, and a limit on age would erase such a stay at once or keep it for ever.
+    /// for want of a date, and a time in the wrong unit falls into 1970. A limit on age would erase such a stay at once or keep it for ever.
     pub(crate) fn of_numbered_admission(number: i64) -> Result<Self, Fault> {
         // East of Greenwich it may be tomorrow already.
         let tomorrow = Timestamp::now().as_second() / SECONDS_A_DAY + 1;
         match u16::try_from(number) {
-            _ if number <= 0 => Err(Fault::PlaceholderDate),
+            _ if number < DAYS_IN_1970 => Err(Fault::PlaceholderDate),
             Ok(day) if number <= tomorrow => Ok(Self(day)),
             _ => Err(Fault::FutureDate),
         }

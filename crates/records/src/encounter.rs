@@ -41,6 +41,16 @@ impl<'a> Encounter<'a> {
         digits.skip_while(|&digit| digit == b'0').count() >= DIGITS_MIN
     }
 
+    /// Whether it is a date with the year first, and perhaps a time of day or a short count.
+    pub fn is_date(self) -> bool {
+        let digits = String::from_iter(self.0.chars().filter(char::is_ascii_digit));
+        let date = digits
+            .get(..8)
+            .and_then(|it| it.parse::<jiff::civil::Date>().ok());
+        date.is_some_and(|date| (1971..2300).contains(&date.year()))
+            && (digits.len() <= 10 || self.0.contains(':'))
+    }
+
     /// The id with each padding under which an earlier release may have stored it.
     pub fn paddings(self) -> impl Iterator<Item = String> {
         paddings(self.0, WIDTH_MAX)

@@ -30,12 +30,16 @@ pub struct Provenance {
     pub first_ms: Option<u64>,
     /// The [`digest_of_values`] of the stay after each export that changed it.
     pub states: Vec<u64>,
-    /// The hour and the column of each value that one export gave and a later one corrected.
+    /// The hour and the column of each value that one export gave and a later one corrected, in order,
+    /// and once for each correction.
     pub corrected: Vec<(u32, u8)>,
     /// The dates of admission that the exports gave it, oldest first.
     pub dates: Vec<Day>,
     /// When sepsis began, if it did.
     pub onset_ms: Option<i64>,
+    /// The ids of the patient's Encounters that have some of the same results, such as its admission.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub overlapping: Vec<String>,
 }
 
 /// Something that one export says of a stay, such as its Encounter, its results or a deletion.

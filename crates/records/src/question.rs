@@ -43,9 +43,10 @@ pub fn parse_question(body: &[u8], columns: &Columns) -> Result<Question, Error>
 
 fn read_hours(json: &mut Cursor, columns: &Columns) -> Result<Vec<Row>, Error> {
     let mut rows: Vec<Row> = Vec::with_capacity(24);
+    let mut ids = [None; 2];
     json.list(|json| {
         let number = rows.len() as u64 + 1;
-        let row = read_hour(json, columns, number)?;
+        let row = read_hour(json, columns, number, &mut ids)?;
         if rows.last().is_some_and(|last| last.hour >= row.hour) {
             return Err(Fault::OutOfOrder.at(number, Column::Hour));
         }
@@ -58,8 +59,14 @@ fn read_hours(json: &mut Cursor, columns: &Columns) -> Result<Vec<Row>, Error> {
     Ok(rows)
 }
 
-/// `number` is the row's place in the list, counted from 1.
-fn read_hour(json: &mut Cursor, columns: &Columns, number: u64) -> Result<Row, Error> {
+/// `number` is the row's place in the list, counted from 1. `ids` has the patient's and the
+/// encounter's, once a row has given them.
+fn read_hour<'a>(
+    json: &mut Cursor<'a>,
+    columns: &Columns,
+    number: u64,
+    ids: &mut [Option<&'a str>; 2],
+) -> Result<Row, Error> {
     const HOUR_BIT: u64 = 1 << MEASUREMENT_COUNT;
     let (mut row, mut seen) = (Row::empty(0), 0);
     json.object(|json| {
@@ -70,8 +77,17 @@ fn read_hour(json: &mut Cursor, columns: &Columns, number: u64) -> Result<Row, E
         let bit = match column {
             Column::Measurement(index) | Column::Further(index, _) => 1 << index,
             Column::Hour => HOUR_BIT,
-            // A client may pass whole records; a prediction needs nothing else of them.
-            Column::Patient | Column::Encounter | Column::Admitted | Column::Label => {
+            // A client may pass whole records, if they are all of one stay.
+            Column::Patient | Column::Encounter => {
+                json.colon()?;
+                let known = &mut ids[usize::from(column == Column::Encounter)];
+                return match json.skip()?.trim_matches(['"', ' ']) {
+                    "" | "null" => Ok(()),
+                    id if *known.get_or_insert(id) == id => Ok(()),
+                    _ => Err(Fault::SecondStay.at(number, column)),
+                };
+            }
+            Column::Admitted | Column::Label => {
                 json.colon()?;
                 return json.skip().map(drop);
             }

@@ -37,7 +37,7 @@ pub struct LoadCounts {
     pub stays_left_out: Vec<u64>,
     /// Those of them that came without a time, and would have changed what a dated load has sent.
     pub stays_needing_as_of: Vec<u64>,
-    /// The first row of each stay of a table that another patient seems to have too.
+    /// The first row of each stay that another patient seems to have too.
     pub stays_duplicated: Vec<u64>,
     /// The id of each stay that another patient seems to have too, with that of the copy.
     pub copies: Vec<[Pseudonym; 2]>,
@@ -49,6 +49,8 @@ pub struct LoadCounts {
     pub under_another_patient: Vec<u64>,
     /// Those of `refused` whose values or labels are older than the stored ones.
     pub outdated: Vec<u64>,
+    /// Those of `refused` whose results are stored under another of the patient's encounters.
+    pub overlapping: Vec<u64>,
 }
 
 impl LoadCounts {
@@ -249,10 +251,18 @@ impl Site {
             let (row, records) = places[&pseudonym][stay];
             counts.refused.push(row);
             counts.unchanged -= records;
-            if refusal == StayRefusal::Outdated {
-                counts.outdated.push(row);
+            match refusal {
+                StayRefusal::Outdated => counts.outdated.push(row),
+                StayRefusal::Overlapping => counts.overlapping.push(row),
+                StayRefusal::Blind => {}
             }
         }
+        let duplicated = loaded.duplicated.iter();
+        counts.stays_duplicated = duplicated
+            .map(|it| places[&it.patient][it.index].0)
+            .collect();
+        counts.stays_duplicated.sort_unstable();
+        counts.overlapping.sort_unstable();
         counts.refused.extend(&under_another_patient);
         counts.refused.sort_unstable();
         counts.outdated.sort_unstable();

@@ -8,7 +8,7 @@ use tamsin_tables::Set;
 
 use crate::folders::{Extent, SegmentId};
 use crate::frame::Summary;
-use crate::likeness::Likeness;
+use crate::likeness::{BY_ID, IdHabit, Likeness};
 
 /// A patient's present frame.
 #[derive(Clone, PartialEq, Eq)]
@@ -101,10 +101,16 @@ impl Index {
         self.likenesses.range(patients).map(|&(_, patient)| patient)
     }
 
-    /// The patients who share a likeness with another.
+    /// How often the stays of two patients have one encounter id.
+    pub fn id_habit(&self) -> IdHabit {
+        let by_id = self.likenesses.range((BY_ID, Pseudonym([0; 16]))..);
+        IdHabit::of(by_id.map(|&(likeness, _)| likeness))
+    }
+
+    /// The patients who share the likeness of some hours with another.
     pub fn patients_alike(&self) -> BTreeSet<Pseudonym> {
         let neighbours = self.likenesses.iter().zip(self.likenesses.iter().skip(1));
-        let alike = neighbours.filter(|(one, other)| one.0 == other.0);
+        let alike = neighbours.filter(|(one, other)| one.0 == other.0 && one.0 < BY_ID);
         alike.flat_map(|(one, other)| [one.1, other.1]).collect()
     }
 

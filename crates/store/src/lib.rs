@@ -64,7 +64,7 @@ pub use index::{Entry, Index};
 pub use intake::{Exported, Sent, StayRefusal, Taken};
 pub use join::SinceLoss;
 pub use keys::Secret;
-pub use likeness::Likeness;
+pub use likeness::{IdHabit, Likeness};
 pub use scrub::Scrub;
 pub use sendings::RunsSinceBoot;
 pub use store::Store;

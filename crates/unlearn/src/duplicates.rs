@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tamsin_protocol::Pseudonym;
-use tamsin_store::{Likeness, Store};
+use tamsin_store::{IdHabit, Likeness, Store};
 
 use crate::error::Error;
 
@@ -23,6 +23,10 @@ pub struct Duplicate {
     /// The same for its copies.
     pub copies: Vec<Pseudonym>,
     pub(crate) likenesses: Vec<Likeness>,
+    /// The one of them that stands for its encounter's id alone.
+    pub(crate) namesake: Option<Likeness>,
+    /// Whether that id is too long to count one patient's stays.
+    pub(crate) is_distinctive: bool,
 }
 
 /// The id of each stay that an earlier release stored under two patients, with that of its copy. That
@@ -39,8 +43,10 @@ pub(crate) fn stored_earlier(store: &Store) -> Result<Vec<[Pseudonym; 2]>, Error
                 id: patient.stay(encounter),
                 copies: Vec::new(),
                 likenesses: chart.likenesses_of(encounter).collect(),
+                namesake: None,
+                is_distinctive: true,
             };
-            stay.find_copies(store)?;
+            stay.find_copies(store, IdHabit::default())?;
             pairs.extend(stay.copies.iter().map(|&copy| [stay.id, copy]));
         }
     }
@@ -48,8 +54,14 @@ pub(crate) fn stored_earlier(store: &Store) -> Result<Vec<[Pseudonym; 2]>, Error
 }
 
 impl Duplicate {
-    pub(crate) fn find_copies(&mut self, store: &Store) -> Result<(), Error> {
+    pub(crate) fn find_copies(&mut self, store: &Store, habit: IdHabit) -> Result<(), Error> {
         let (index, mut others) = (store.index.read(), BTreeSet::new());
+        let is_telling = |&id: &Likeness| {
+            habit.makes_unique(self.is_distinctive)
+                && index.patients_with(id).nth(OTHER_PATIENTS_MAX).is_none()
+        };
+        let idle = self.namesake.filter(|id| !is_telling(id));
+        self.likenesses.retain(|&likeness| Some(likeness) != idle);
         for &likeness in &self.likenesses {
             let patients = index.patients_with(likeness);
             others.extend(

@@ -83,9 +83,15 @@ impl Patient {
                 true => stay.records_that_count(),
                 false => stay.rows.len() as u64,
             };
-            if reading.barred.contains(&stay.encounter) {
+            let overlapping = self.overlapping(stay, mode, chart, keys);
+            let revives = overlapping.iter().any(|&key| keys.is_erased(key));
+            if reading.barred.contains(&stay.encounter) || revives {
                 outcome.suppressed += rows_sent;
                 outcome.erased_stays.push((self.pseudonym, index));
+                continue;
+            }
+            if overlapping.iter().any(|key| chart.stays.contains_key(key)) {
+                (outcome.refused).push((self.pseudonym, index, StayRefusal::Overlapping));
                 continue;
             }
             let as_sent = secret.encounter(self.pseudonym, &stay.encounter);
@@ -143,6 +149,8 @@ impl Patient {
                     id,
                     copies: Vec::new(),
                     likenesses,
+                    namesake: secret.likeness_by_id(stay),
+                    is_distinctive: Encounter::of(&stay.encounter).is_distinctive(),
                 });
             }
             outcome.stored += taken.rows_changed;
@@ -158,6 +166,24 @@ impl Patient {
             }
         }
         outcome
+    }
+
+    /// The keys of the stored or erased stays that have some of the results of a new `stay`. One that the
+    /// site may have lost is not new.
+    fn overlapping(
+        &self,
+        stay: &Stay,
+        mode: LoadMode,
+        chart: &Chart,
+        keys: &StayKeys,
+    ) -> Vec<u128> {
+        let is_new =
+            || chart.history.since_loss.is_none() && keys.for_load(&stay.encounter).is_none();
+        let sent = self
+            .exported(stay, mode)
+            .filter(|_| stay.records_that_count() > 0 && is_new());
+        let ids = sent.iter().flat_map(|it| &it.provenance.overlapping);
+        ids.flat_map(|id| keys.known(id)).collect()
     }
 
     fn exported<'a>(&'a self, stay: &'a Stay, mode: LoadMode) -> Option<Exported<'a>> {
@@ -384,8 +410,9 @@ impl Loader {
             }
         }
         // Until all were written, this listed every stay that has a likeness.
+        let habit = resources.store.index.read().id_habit();
         for stay in &mut loaded.duplicated {
-            stay.find_copies(&resources.store)?;
+            stay.find_copies(&resources.store, habit)?;
         }
         loaded.duplicated.retain(|stay| !stay.copies.is_empty());
         Ok(loaded)

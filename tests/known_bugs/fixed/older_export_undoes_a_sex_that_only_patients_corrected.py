@@ -15,7 +15,8 @@ def check() -> str:
     full, (verb, site, _, *flags) = written(c, "anna", stay("anna", gender="male"))
     later, _ = written(c, "later", stay("anna", gender="female")[: 3 if is_control else 1])
     for folder, hour, query in [(full, 1, ""), (later, 2, "" if is_control else "?_type=Patient")]:
-        manifest = {"transactionTime": at(hour), "request": f"{SERVER}/$export{query}", "output": []}
+        files = [{"type": file.stem, "url": file.name} for file in folder.glob("*.ndjson")]
+        manifest = {"transactionTime": at(hour), "request": f"{SERVER}/$export{query}", "output": files}
         (folder / "manifest.json").write_text(json.dumps(manifest))
     need(cli(verb, site, full, later, *flags)[0] == 0, "set-up: the series was refused")
     code, said = cli(verb, site, full, "--fhir-replace", *flags)

@@ -20,7 +20,8 @@ def check() -> str:
         (medical, 2.1 if "control" in sys.argv else 1.9, "medical/$export"),
         (surgical, 2, f"surgical/$export?_since={quote(at(1))}"),
     ]:
-        manifest = {"transactionTime": at(hour), "request": f"{SERVER}/Group/{request}", "output": []}
+        files = [{"type": file.stem, "url": file.name} for file in folder.glob("*.ndjson")]
+        manifest = {"transactionTime": at(hour), "request": f"{SERVER}/Group/{request}", "output": files}
         (folder / "manifest.json").write_text(json.dumps(manifest))
     say(cli(verb, site, medical, surgical, *flags))
     need(c.total("records") == 0, "BUG: a Group's increment is stored as a whole stay without its full export")

@@ -11,7 +11,7 @@ use serde::de::{MapAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::{Value, json};
 use tamsin_client::shapes::{Prediction, STANDBY_WARNING, Warning};
-use tamsin_fhir::{ChartedStay, Prefetched, Resource};
+use tamsin_fhir::{ChartedStay, OBSERVATIONS_ASKED, Prefetched, Resource};
 use tamsin_records::Doubt;
 use utoipa::ToSchema;
 
@@ -38,7 +38,7 @@ pub async fn discover() -> Json<Value> {
             "patient": "Patient/{{context.patientId}}",
             "encounter": "Encounter/{{context.encounterId}}",
             "locations": "Encounter?_id={{context.encounterId}}&_include=Encounter:location&_include:iterate=Location:partof",
-            "observations": "Observation?patient={{context.patientId}}&category=vital-signs,laboratory&_sort=-date&_count=1000",
+            "observations": format!("Observation?patient={{{{context.patientId}}}}&category=vital-signs,laboratory&_sort=-date&_count={OBSERVATIONS_ASKED}"),
         },
     }]}))
 }
@@ -54,7 +54,7 @@ pub struct Call {
     #[serde(deserialize_with = "object")]
     #[schema(inline)]
     context: Context,
-    #[serde(default, deserialize_with = "object")]
+    #[serde(default, deserialize_with = "object_or_null")]
     #[schema(inline)]
     prefetch: Prefetch,
 }
@@ -105,6 +105,14 @@ fn object<'de, D: Deserializer<'de>, T: Deserialize<'de>>(deserializer: D) -> Re
         }
     }
     deserializer.deserialize_map(Fields(PhantomData))
+}
+
+fn object_or_null<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Prefetch, D::Error> {
+    #[derive(Deserialize)]
+    struct Given(#[serde(deserialize_with = "object")] Prefetch);
+
+    let given = Option::<Given>::deserialize(deserializer)?;
+    Ok(given.map(|it| it.0).unwrap_or_default())
 }
 
 /// In CDS Hooks a null means "there is none", and an absent key "I did not look".

@@ -162,6 +162,8 @@ pub async fn load_stays(
         refused: loaded.refused,
         under_another_patient: loaded.under_another_patient,
         outdated: loaded.outdated,
+        overlapping: loaded.overlapping,
+        stays_duplicated: loaded.stays_duplicated,
     }))
 }
 

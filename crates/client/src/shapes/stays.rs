@@ -71,8 +71,8 @@ pub struct RecordsReply {
     /// absent if there are none, as it always is unless the site has `unique_encounter_ids`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub under_another_patient: Vec<u64>,
-    /// The first row of each stay that the site also has under another patient, by its encounter id
-    /// and its first measurements. Both copies are stored, and erasing one patient leaves the other's,
+    /// The first row of each stay that the site also has under another patient, by its encounter id,
+    /// and by its measurements too unless the hospital's ids seem unique. Both copies are stored, and erasing one patient leaves the other's,
     /// so remove the wrong one. It is absent if there are none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub stays_duplicated: Vec<u64>,
@@ -86,7 +86,7 @@ pub struct StaysReply {
     /// How many stored values were removed.
     pub values_removed: u64,
     /// The first row, counted from 1, of each stay that was refused. Unless it is in
-    /// `under_another_patient` or `outdated`, it would change a stored value, or undo a removal, whose
+    /// `under_another_patient`, `outdated` or `overlapping`, it would change a stored value, or undo a removal, whose
     /// past it does not show. The site left those stays as they were.
     pub refused: Vec<u64>,
     /// Those of `refused` whose encounter is or was stored under another patient, who is not erased.
@@ -95,4 +95,12 @@ pub struct StaysReply {
     /// if there are none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub outdated: Vec<u64>,
+    /// Those of `refused` that come from a FHIR export, and whose results are stored under an Encounter
+    /// that they are a part of, or that is a part of them. It is absent if there are none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub overlapping: Vec<u64>,
+    /// The first row of each stay that was stored, and that the site also has under another patient.
+    /// Erasing one patient leaves the other's copy, so remove the wrong one. It is absent if there are none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stays_duplicated: Vec<u64>,
 }

@@ -121,7 +121,7 @@ fn the_manifest_is_compared_with_what_the_files_hold() {
         ),
         (
             json!({"output": (["a", "b", "c", "d"].map(|url| json!({"url": url})))}),
-            "lists 4 files",
+            "lists 6 files",
         ),
         (
             json!({"error": [file("OperationOutcome", "c", None)]}),
@@ -131,12 +131,23 @@ fn the_manifest_is_compared_with_what_the_files_hold() {
             json!({"deleted": [file("Bundle", "c", None)]}),
             "of the type Bundle",
         ),
+        (json!({"output": []}), "1.Observation.ndjson is not from"),
+        (
+            json!({"output": [observations("a", Some(1))]}),
+            "lists 1 resources",
+        ),
+        (
+            json!({"link": [{"relation": "previous"}]}),
+            "a further page",
+        ),
         (json!({"link": [{"relation": "next"}]}), "a further page"),
     ] {
-        let manifest = with(
+        let mut manifest = with(
             json!({"output": [observations("a", Some(2))], "error": []}),
             changes,
         );
+        let people = [file("Patient", "p", None), file("Encounter", "e", None)];
+        manifest["output"].as_array_mut().unwrap().extend(people);
         let gaps = gaps("manifest.json", &[manifest]);
         assert!(
             gaps.contains(expected) && gaps.is_empty() == expected.is_empty(),
@@ -146,29 +157,70 @@ fn the_manifest_is_compared_with_what_the_files_hold() {
 }
 
 #[test]
-fn a_download_programs_log_is_read_for_the_files_that_failed() {
-    let event = |id, detail| json!({"exportId": "1", "eventId": id, "eventDetail": detail});
-    let [kickoff, request, error, complete] = [
-        "kickoff",
-        "download_request",
-        "download_error",
-        "download_complete",
-    ]
-    .map(|id| event(id, json!({"fileUrl": "a"})));
-    let [three, four] =
-        [3, 4].map(|count| event("status_complete", json!({"outputFileCount": count})));
+fn an_empty_file_stands_only_for_one_that_it_is_named_after() {
+    let kinds = ["Patient", "Encounter", "Observation", "Observation"];
+    let files = kinds
+        .iter()
+        .zip(1..)
+        .map(|(kind, url)| json!({"type": kind, "url": format!("files/{url}")}));
+    let manifest = ndjson(&[json!({"output": Vec::from_iter(files)})]);
+    for (name, is_whole) in [
+        ("2.Observation.ndjson", true),
+        ("4.ndjson", true),
+        ("Condition.ndjson", false),
+        ("log.ndjson", false),
+    ] {
+        let files = [
+            ("o.ndjson", ndjson(&pulses())),
+            (name, Vec::new()),
+            ("manifest.json", manifest.clone()),
+        ];
+        assert_eq!(read(&files).unwrap().gaps.is_empty(), is_whole, "{name}");
+    }
+}
+
+#[test]
+fn a_download_may_be_retried_or_resumed_and_lack_an_unused_type() {
+    let event = |run, id, detail| json!({"exportId": run, "eventId": id, "eventDetail": detail});
+    let file = |run, step, kind| event(run, step, json!({"fileUrl": kind, "resourceType": kind}));
+    let fetch = |run, kind| {
+        vec![
+            file(run, "download_request", kind),
+            file(run, "download_complete", kind),
+        ]
+    };
+    let fail = |run, kind| {
+        vec![
+            file(run, "download_request", kind),
+            file(run, "download_error", kind),
+            event(run, "client_error", json!({})),
+        ]
+    };
+    let begin = |run, count| {
+        let kickoff = event(run, "kickoff", json!({"exportUrl": "$export"}));
+        let listed = event(run, "status_complete", json!({"outputFileCount": count}));
+        [
+            vec![kickoff, listed],
+            fetch(run, "Patient"),
+            fetch(run, "Encounter"),
+        ]
+        .concat()
+    };
     for (events, is_whole) in [
-        (vec![&kickoff], true),
+        ([begin(1, 3), fail(1, "Observation"), vec![]], false),
         (
-            vec![&kickoff, &three, &request, &error, &request, &complete],
+            [begin(1, 3), fail(1, "Observation"), fetch(2, "Observation")],
             true,
         ),
-        (vec![&kickoff, &request, &kickoff], true),
-        (vec![&kickoff, &request], false),
-        (vec![&kickoff, &error], false),
-        (vec![&kickoff, &four, &request, &complete], false),
+        ([begin(1, 3), begin(2, 3), fetch(2, "Observation")], true),
+        ([begin(1, 3), fetch(1, "Observation"), begin(2, 3)], false),
+        (
+            [begin(1, 4), fetch(1, "Observation"), fail(1, "Condition")],
+            true,
+        ),
+        ([begin(1, 4), fetch(1, "Observation"), vec![]], false),
     ] {
-        let events = Vec::from_iter(events.into_iter().cloned());
+        let events = events.concat();
         assert_eq!(
             gaps("log.ndjson", &events).is_empty(),
             is_whole,

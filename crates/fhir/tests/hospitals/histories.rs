@@ -112,7 +112,10 @@ impl Site {
         let files = Vec::from_iter(job.iter().zip(&names).map(|(download, [data, manifest])| {
             [
                 (data.as_str(), ndjson(&download.resources(history))),
-                (manifest.as_str(), download.manifest().to_string().into()),
+                (
+                    manifest.as_str(),
+                    listing(download.manifest(), &download.resources(history)),
+                ),
             ]
         }));
         let exports = Vec::from_iter(files.iter().map(|it| &it[..1 + usize::from(is_dated)]));

@@ -2,6 +2,7 @@
 
 mod codes;
 mod downloads;
+mod faults;
 mod histories;
 mod meanings;
 mod prefetches;

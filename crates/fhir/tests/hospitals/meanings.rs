@@ -179,3 +179,43 @@ fn a_bed_whose_unit_is_not_known_puts_the_start_of_intensive_care_in_doubt() {
             .contains(&Caveat::UnitInDoubt)
     );
 }
+
+#[test]
+fn a_correction_to_no_result_takes_the_value_out() {
+    let lactate = |hours, value, status| {
+        with(
+            reading(hours, "2524-7", value, "mmol/L"),
+            json!({"status": status}),
+        )
+    };
+    for no_value in [
+        json!({"valueQuantity": null, "dataAbsentReason": {"text": "spoilt"}}),
+        json!({"valueQuantity": null, "valueString": "haemolysed"}),
+    ] {
+        for (first, second, expected) in [
+            ("final", "corrected", "1: Lactate=2"),
+            ("preliminary", "final", "1: Lactate=2"),
+            ("final", "final", "1: Lactate=14"),
+            ("preliminary", "registered", "1: Lactate=14"),
+        ] {
+            let void = with(lactate(0.5, 0.0, second), no_value.clone());
+            let reports = [lactate(0.2, 2.0, "final"), void, lactate(0.5, 14.0, first)];
+            check(&encounter(json!({})), &reports, expected);
+        }
+    }
+}
+
+#[test]
+fn a_venous_gas_is_not_taken_for_an_arterial_one() {
+    for (site, expected) in [
+        ("Radial artery", "1: HR=80 PaCO2=50"),
+        ("Central venous line", "1: HR=80"),
+    ] {
+        let gas = with(
+            reading(0.5, "2019-8", 50.0, "mm[Hg]"),
+            json!({"bodySite": {"text": site}}),
+        );
+        let (card, _) = check(&encounter(json!({})), &[pulse(0.5, 80.0), gas], expected);
+        assert_eq!(card.suspected.is_empty(), expected.contains("PaCO2"));
+    }
+}

@@ -131,3 +131,51 @@ fn a_panel_that_only_lists_its_members_is_no_reason_for_doubt() {
     );
     assert!(card.caveats.is_empty() && export.skipped_codes.is_empty());
 }
+
+#[test]
+fn a_search_that_stopped_at_its_count_is_doubted_unless_it_shows_that_it_is_whole() {
+    let is_doubted = |count: usize, oldest: f64, total: Option<usize>| {
+        let mut pulses = Vec::from_iter((1..count).map(|n| pulse(6.0 - n as f64 / 1000.0, 80.0)));
+        pulses.push(pulse(oldest, 80.0));
+        let sent = with(bundle(&pulses), json!({"total": total}));
+        let card = ChartedStay::read(&Mapping::default(), call(&encounter(json!({})), sent));
+        card.unwrap().caveats.contains(&Caveat::CutShort)
+    };
+    let asked = tamsin_fhir::OBSERVATIONS_ASKED;
+    assert!(is_doubted(asked, 4.0, None));
+    assert!(!is_doubted(asked - 1, 4.0, None) && !is_doubted(asked, 4.0, Some(asked)));
+    assert!(!is_doubted(asked, -30.0, None));
+}
+
+#[test]
+fn a_sex_or_an_age_is_read_or_warned_of() {
+    for (changes, caveat, expected) in [
+        (json!({"gender": "Male"}), None, "1: HR=80 Gender=1"),
+        (json!({"gender": "unknown"}), None, "1: HR=80"),
+        (
+            json!({"gender": "M"}),
+            Some(Caveat::UnreadableSex),
+            "1: HR=80",
+        ),
+        (
+            json!({"birthDate": "1900-01-01"}),
+            Some(Caveat::UnknownAge),
+            "1: HR=80",
+        ),
+        (
+            json!({"birthDate": "2060-01-01"}),
+            Some(Caveat::UnknownAge),
+            "1: HR=80",
+        ),
+    ] {
+        let call = Prefetched {
+            patient: serde_json::from_value(with(patient(), changes)).ok(),
+            ..call(&encounter(json!({})), bundle(&[pulse(0.5, 80.0)]))
+        };
+        let card = ChartedStay::read(&Mapping::default(), call).unwrap();
+        assert_eq!(
+            (hours(&card.rows).as_str(), card.caveats),
+            (expected, caveat.into_iter().collect())
+        );
+    }
+}

@@ -6,12 +6,20 @@ use tamsin_fhir::{Export, Mapping};
 
 use crate::support::*;
 
-/// Each export has the query of its request, the hour of its manifest, and its resources.
+/// Each export has its request or only the query, the hour of its manifest, and its resources.
 fn read(series: &[(&str, f64, &[Value])]) -> Export {
     let files = Vec::from_iter(series.iter().map(|(query, hours, resources)| {
-        let manifest = json!({"request": format!("$export?{query}"), "transactionTime": at(*hours), "output": []});
+        let request = if query.contains("export") {
+            query.to_string()
+        } else {
+            format!("$export?{query}")
+        };
+        let manifest = json!({"request": request, "transactionTime": at(*hours)});
         [
-            (format!("manifest-{hours}.json"), manifest.to_string().into_bytes()),
+            (
+                format!("manifest-{hours}.json"),
+                listing(manifest, resources),
+            ),
             (format!("{hours}.ndjson"), ndjson(resources)),
         ]
     }));
@@ -141,7 +149,7 @@ fn an_export_that_leaves_out_fields_is_partial_and_takes_no_number_from_a_chart(
     }
     assert_gap(
         &read(&[("_typeFilter=Observation%3Fdate%3Dge2026", 9.0, &stay())]),
-        "by their time",
+        "by `date`",
     );
     assert!(
         read(&[(
@@ -239,9 +247,11 @@ fn the_last_page_of_one_request_hides_no_missing_page_of_another() {
     let page = |kind, is_last: bool| {
         let link = Vec::from_iter((!is_last).then(|| json!({"relation": "next"})));
         let request = format!("$export?_type={kind}");
-        json!({"request": request, "transactionTime": at(9.0), "link": link})
-            .to_string()
-            .into_bytes()
+        let resources = stay().into_iter();
+        let resources =
+            resources.filter(|it| request.contains(it["resourceType"].as_str().unwrap()));
+        let manifest = json!({"request": request, "transactionTime": at(9.0), "link": link});
+        listing(manifest, &Vec::from_iter(resources))
     };
     let files = [
         ("all.ndjson", ndjson(&stay())),
@@ -252,4 +262,160 @@ fn the_last_page_of_one_request_hides_no_missing_page_of_another() {
     let read = |count| read_files(&Mapping::default(), LABELS, &[&files[..count]]).unwrap();
     assert_gap(&read(3), "manifest-results-1.json links to a further page");
     assert!(read(4).gaps.is_empty());
+}
+
+#[test]
+fn a_missing_increment_of_any_type_is_a_gap() {
+    let whole = stay();
+    for kind in ["Patient", "Encounter", "Observation"] {
+        let after = |hours| {
+            let query = format!("_type={kind}&_since={}", at(hours));
+            read(&[
+                ("_type=Patient,Encounter,Observation", 9.0, &whole),
+                (&query, 12.0, &[]),
+            ])
+        };
+        assert_gap(&after(10.0), "an increment is missing");
+        assert!(after(9.0).gaps.is_empty());
+    }
+}
+
+#[test]
+fn a_request_for_a_part_stands_in_for_no_other() {
+    let whole = stay();
+    for part in [
+        "Patient/p/$export?",
+        "Patient/p/%24export?",
+        "Patient/$export?patient=Patient/p&",
+        "Practitioner/7/$export?",
+        "$davinci-data-export?",
+        "$export?ward=4&",
+        "$export?_typeFilter=Observation%3Fcode%3D8867-4&",
+    ] {
+        for [first, last] in [
+            ["$export"; 2],
+            ["Group/a/$export"; 2],
+            ["Group/a/$export", "Group/b/$export"],
+        ] {
+            let part = format!("{part}_since={}", at(9.0));
+            let last = format!("{last}?_since={}", at(10.0));
+            let series = [
+                (first, 9.0, &whole[..]),
+                (&part, 10.0, &[]),
+                (&last, 11.0, &[]),
+            ];
+            assert_gap(&read(&series), "an increment is missing");
+            let export = read(&series[..2]);
+            let ninth = at(9.0).parse::<Timestamp>().unwrap().as_millisecond() as u64;
+            assert_eq!(
+                (export.gaps.len(), export.times_ms[0]),
+                (0, Some(ninth)),
+                "{part}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_request_that_may_cut_through_a_stay_is_partial() {
+    for (query, is_whole) in [
+        (
+            "_typeFilter=Observation%3Fcategory%3Dvital-signs,laboratory",
+            true,
+        ),
+        (
+            "_typeFilter=Observation%3Fstatus%3Dfinal,amended,corrected",
+            true,
+        ),
+        (
+            "_typeFilter=Encounter%3Fstatus%3Dfinished,Condition%3Fdate%3D2026",
+            true,
+        ),
+        ("api-version=2022-06-01&_outputFormat=ndjson&_since=", true),
+        ("_since=2026", true),
+        (
+            "_typeFilter=Observation?category=laboratory&date=ge2026",
+            false,
+        ),
+        (
+            "_typeFilter=Encounter%3Fclass%3DIMP,Observation%3Fcode%3Da,b%26date%3Dge2026",
+            false,
+        ),
+        ("_typeFilter=Observation%253Fdate%253Dge2026", false),
+        ("_typeFilter=Observation%3Fissued%3Dge2026", false),
+        ("_typeFilter=Observation%3Fstatus%3Dfinal", false),
+        ("_typeFilter=Observation%3Fvalue-quantity%3Dgt100", false),
+        (
+            "_since=2026&_typeFilter=Encounter%3Fstatus%3Dfinished",
+            false,
+        ),
+        ("start=2026-03-10T03:00:00Z", false),
+        ("_since=yesterday", false),
+        ("_until=10.03.2026", false),
+    ] {
+        let gaps = read(&[(query, 9.0, &stay())]).gaps;
+        assert_eq!(gaps.is_empty(), is_whole, "{query}: {gaps:?}");
+    }
+}
+
+#[test]
+fn an_export_that_quotes_no_parameter_must_overlap_the_one_before() {
+    let [patient, encounter, pulse] = stay();
+    let old = with(pulse.clone(), json!({"id": "old"}));
+    let new = with(pulse, json!({"id": "new", "effectiveDateTime": at(4.5)}));
+    let full = [patient, encounter, old.clone()];
+    for later in ["Group/a/$export", "Group/b/$export"] {
+        let after = |resources| read(&[("Group/a/$export", 9.0, &full), (later, 11.0, resources)]);
+        let (alone, both) = ([new.clone()], [old.clone(), new.clone()]);
+        assert_gap(&after(&alone), "an increment may be missing");
+        assert!(after(&both).gaps.is_empty());
+    }
+    let newcomer = [with(full[0].clone(), json!({"id": "q"}))];
+    let export = read(&[("", 9.0, &full), ("", 11.0, &newcomer)]);
+    assert_gap(&export, "an increment may be missing");
+}
+
+#[test]
+fn a_later_export_of_everybody_that_lacks_a_whole_stay_is_partial() {
+    let (whole, other) = (stay(), [with(patient(), json!({"id": "q"}))]);
+    let after = |request| read(&[(request, 9.0, &whole), (request, 11.0, &other)]);
+    assert_gap(
+        &after("$export?_type=Patient,Encounter,Observation"),
+        "no export deletes it",
+    );
+    assert!(
+        after("Group/a/$export?_type=Patient,Encounter,Observation")
+            .gaps
+            .is_empty()
+    );
+}
+
+#[test]
+fn a_patient_who_joins_a_group_late_needs_her_first_hour() {
+    let other = [
+        with(patient(), json!({"id": "q"})),
+        with(
+            pulse(0.5, 70.0),
+            json!({"subject": to("Patient/q"), "encounter": null}),
+        ),
+    ];
+    let later = format!("Group/a/$export?_since={}", at(3.0));
+    let after = |joined: &[Value]| read(&[("Group/a/$export", 3.0, &other), (&later, 9.0, joined)]);
+    assert_gap(&after(&stay()), "joined the Group");
+    assert!(
+        after(&[&stay()[..], &[pulse(0.5, 90.0)]].concat())
+            .gaps
+            .is_empty()
+    );
+}
+
+#[test]
+fn a_full_export_may_list_a_deletion() {
+    let gone = json!({"resourceType": "Observation", "id": "gone", "meta": {"deleted": true}});
+    let resources = [&stay()[..], &[gone]].concat();
+    let unplaced = |query| read(&[(query, 9.0, &resources)]).unplaced_deletions;
+    assert_eq!(
+        ["_type=Patient,Encounter,Observation", ""].map(unplaced),
+        [0, 1]
+    );
 }

@@ -342,7 +342,7 @@ fn a_stay_that_starts_on_a_date_alone_counts_from_its_first_reading_of_that_date
     let undated = encounter(json!({"period": {"start": "2026-03"}}));
     let error = load(&Mapping::default(), &undated, &others).err().unwrap();
     assert!(
-        error.contains("period.start is missing, or does not give the day"),
+        error.contains("or does not give the day"),
         "{error}"
     );
 }
@@ -377,4 +377,237 @@ fn the_date_of_admission_is_the_day_on_which_the_encounter_began_where_it_was_wr
     let moves = [(-90.0, named("Ward 3")), (0.0, named("ICU"))];
     assert_eq!(date_of(admission(&moves, 6.0)).unwrap(), "2026-03-06");
     assert_eq!(date_of(begun("2150-03-09T19:00:00Z")), None);
+}
+
+fn place(name: &str, size: Option<&str>, start: Option<f64>, end: Option<f64>) -> Value {
+    let period = with(
+        json!({}),
+        json!({"start": start.map(at), "end": end.map(at)}),
+    );
+    let size = size.map(|code| json!({"coding": [{"code": code}]}));
+    with(
+        json!({"location": named(name), "period": period}),
+        json!({"physicalType": size}),
+    )
+}
+
+#[test]
+fn a_unit_without_a_start_keeps_its_hours() {
+    let pulses = [pulse(0.5, 80.0), pulse(3.5, 90.0)];
+    let (sicu, bed) = (
+        place("SICU", None, Some(3.0), None),
+        place("MICU 4", Some("bd"), Some(3.0), None),
+    );
+    let (micu, emergency) = (
+        place("MICU", None, None, None),
+        place("Emergency", None, Some(0.0), Some(3.0)),
+    );
+    for (places, expected, is_doubted) in [
+        (
+            vec![place("MICU", None, None, Some(3.0)), sicu],
+            "1: HR=80; 4: HR=90",
+            true,
+        ),
+        (vec![micu.clone(), bed.clone()], "1: HR=80; 4: HR=90", true),
+        (
+            vec![
+                place("Emergency", None, Some(0.0), None),
+                micu.clone(),
+                bed.clone(),
+            ],
+            "1: HR=90",
+            true,
+        ),
+        (vec![emergency, micu, bed], "1: HR=90", false),
+    ] {
+        let (card, _) = check(&encounter(json!({"location": places})), &pulses, expected);
+        assert_eq!(
+            card.caveats.contains(&Caveat::UnitInDoubt),
+            is_doubted,
+            "{places:?}"
+        );
+    }
+}
+
+#[test]
+fn a_bed_on_a_ward_ends_intensive_care_or_is_doubted() {
+    let ward = json!({"resourceType": "Location", "id": "w", "name": "Ward 7"});
+    let bed =
+        json!({"resourceType": "Location", "id": "b", "name": "Bed 2", "partOf": to("Location/w")});
+    let others = [pulse(0.5, 80.0), pulse(3.5, 90.0), ward, bed];
+    let (unit, later) = (
+        place("MICU", None, Some(0.0), None),
+        place("Bed 2", Some("bd"), Some(3.0), None),
+    );
+    let active = with(unit.clone(), json!({"status": "active"}));
+    for (places, expected, caveat) in [
+        (
+            [place("MICU 4", Some("bd"), Some(0.0), None), later.clone()],
+            "1: HR=80",
+            Some(Caveat::OutsideStay),
+        ),
+        (
+            [
+                unit.clone(),
+                with(later.clone(), json!({"location": to("Location/b")})),
+            ],
+            "1: HR=80",
+            Some(Caveat::OutsideStay),
+        ),
+        (
+            [unit, later.clone()],
+            "1: HR=80; 4: HR=90",
+            Some(Caveat::UnitInDoubt),
+        ),
+        (
+            [active.clone(), place("Ward 7", None, Some(3.0), None)],
+            "1: HR=80; 4: HR=90",
+            Some(Caveat::UnitInDoubt),
+        ),
+        ([active, later], "1: HR=80; 4: HR=90", None),
+    ] {
+        let (card, _) = check(&encounter(json!({"location": places})), &others, expected);
+        assert_eq!(card.caveats, caveat.into_iter().collect(), "{places:?}");
+    }
+}
+
+#[test]
+fn a_placeholder_or_a_slip_becomes_no_hour() {
+    let (mapping, first) = (Mapping::default(), pulse(0.5, 80.0));
+    for start in [
+        "1970-01-01T00:00:00Z",
+        "1970-01-21T12:00:00Z",
+        "1900-01-01",
+        "9999-12-31",
+    ] {
+        let undated = encounter(json!({"period": {"start": start}}));
+        assert!(
+            load(&mapping, &undated, &[first.clone()])
+                .err()
+                .unwrap()
+                .contains("placeholder")
+        );
+        let card = ChartedStay::read(&mapping, call(&undated, bundle(&[first.clone()]))).unwrap();
+        assert_eq!(
+            (
+                hours(&card.rows).as_str(),
+                card.caveats.contains(&Caveat::NoAdmission)
+            ),
+            ("1: HR=80", true)
+        );
+    }
+    let slipped = encounter(json!({"period": {"start": "2016-03-10T00:00:00Z"}}));
+    assert!(
+        load(&mapping, &slipped, &[first.clone()])
+            .err()
+            .unwrap()
+            .contains("a slip")
+    );
+
+    let open = encounter(json!({"period": {"start": at(0.0)}}));
+    for (visit, time, skip) in [
+        (open, "2862-03-10T00:40:00Z", Skip::Postdated),
+        (
+            encounter(json!({})),
+            "2026-05-10T00:40:00Z",
+            Skip::AfterStay,
+        ),
+    ] {
+        let wrong = with(pulse(0.7, 95.0), json!({"effectiveDateTime": time}));
+        let (card, export) = check(&visit, &[first.clone(), wrong], "1: HR=80");
+        assert_eq!(export.skipped, [(skip, 1)].into());
+        assert!(
+            card.caveats.contains(&Caveat::Postdated)
+                || card.caveats.contains(&Caveat::OutsideStay)
+        );
+    }
+    let period = json!({"start": at(1.5), "end": "9999-12-31T23:59:59Z"});
+    let ongoing = with(
+        first,
+        json!({"effectiveDateTime": null, "effectivePeriod": period}),
+    );
+    check(&encounter(json!({})), &[ongoing], "2: HR=80");
+}
+
+#[test]
+fn no_result_is_in_two_stays() {
+    let read = |other: Value, labelled: &str| {
+        let unfiled = with(pulse(4.5, 90.0), json!({"encounter": null}));
+        let part = encounter(json!({"partOf": to("Encounter/whole")}));
+        let files = [(
+            "all.ndjson",
+            ndjson(&[patient(), part, other, pulse(0.5, 80.0), unfiled]),
+        )];
+        read_files(
+            &Mapping::default(),
+            format!("{LABELS}{labelled}"),
+            &[&files],
+        )
+    };
+    let whole = encounter(json!({"id": "whole"}));
+    assert!(
+        read(whole.clone(), "p,whole,\n")
+            .err()
+            .unwrap()
+            .contains("stored twice")
+    );
+    assert_eq!(
+        read(whole, "").unwrap().provenance[0].overlapping,
+        ["whole"]
+    );
+
+    let next = encounter(json!({"id": "next", "period": {"start": at(4.0), "end": at(9.0)}}));
+    let stays = read(next, "p,next,\n").unwrap().stays;
+    assert_eq!(
+        [0, 1].map(|stay| hours(&stays[stay].rows)),
+        ["1: HR=80", "1: HR=90"]
+    );
+}
+
+#[test]
+fn only_the_newest_version_of_a_location_or_an_admission_counts() {
+    let version =
+        |hours: f64, resource| with(resource, json!({"meta": {"lastUpdated": at(hours)}}));
+    let unit = |hours, name| {
+        version(
+            hours,
+            json!({"resourceType": "Location", "id": "u", "name": name}),
+        )
+    };
+    let whole = |hours, status| version(hours, encounter(json!({"id": "whole", "status": status})));
+    let moved = admission(&[(-90.0, named("Ward")), (0.0, to("Location/u"))], 6.0);
+    let moved = with(moved, json!({"partOf": to("Encounter/whole")}));
+    let result = with(
+        pulse(0.5, 80.0),
+        json!({"encounter": to("Encounter/whole")}),
+    );
+    let mut resources = [
+        unit(1.0, "4 West"),
+        unit(2.0, "ICU"),
+        whole(1.0, "cancelled"),
+        whole(2.0, "finished"),
+        result,
+    ];
+    for _ in 0..2 {
+        let export = load(&Mapping::default(), &moved, &resources).unwrap();
+        assert_eq!(hours(&export.stays[0].rows), "1: HR=80");
+        resources.reverse();
+    }
+}
+
+#[test]
+fn a_result_whose_encounter_is_only_an_extension_joins_no_stay_unless_that_says_there_is_none() {
+    for (url, expected) in [
+        ("https://ehr.example/visit-number", "1: HR=80"),
+        (
+            "http://hl7.org/fhir/StructureDefinition/data-absent-reason",
+            "1: HR=80; 2: HR=90",
+        ),
+    ] {
+        let result = with(
+            pulse(1.5, 90.0),
+            json!({"encounter": {"extension": [{"url": url}]}}),
+        );
+        check(&encounter(json!({})), &[pulse(0.5, 80.0), result], expected);
+    }
 }

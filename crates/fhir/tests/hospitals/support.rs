@@ -1,5 +1,6 @@
 //! One invented patient, p, whose Encounter e is labelled. Times are hours from a fixed midnight.
 
+use std::collections::BTreeSet;
 use std::fs;
 
 use jiff::{SignedDuration, Timestamp};
@@ -75,6 +76,17 @@ pub fn mapping_with(setting: &str) -> Mapping {
 
 pub fn ndjson(resources: &[Value]) -> Vec<u8> {
     String::from_iter(resources.iter().map(|resource| format!("{resource}\n"))).into_bytes()
+}
+
+/// A `manifest` that lists one file for each type among the `resources`.
+pub fn listing(manifest: Value, resources: &[Value]) -> Vec<u8> {
+    let kinds = BTreeSet::from_iter(resources.iter().map(|it| it["resourceType"].as_str()));
+    let files = kinds
+        .into_iter()
+        .map(|kind| json!({"type": kind, "url": kind}));
+    let (deleted, output): (Vec<_>, Vec<_>) = files.partition(|it| it["type"] == "Bundle");
+    let manifest = with(manifest, json!({"output": output, "deleted": deleted}));
+    manifest.to_string().into_bytes()
 }
 
 /// Reads a series of exports, each of files with these names and bytes.

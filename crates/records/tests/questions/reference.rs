@@ -1,7 +1,7 @@
 //! What the body of a prediction means, said with `serde_json` alone. The product's parser is several
 //! times as fast, and must agree with this one on every input.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::fmt;
 
 use serde::de::{self, DeserializeSeed, Deserializer, IgnoredAny, MapAccess, SeqAccess, Visitor};
@@ -108,9 +108,11 @@ impl<'de> Visitor<'de> for Hours<'_> {
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut list: A) -> Result<Vec<Row>, A::Error> {
         let mut rows: Vec<Row> = Vec::with_capacity(24);
+        let ids = RefCell::default();
         while let Some(row) = list.next_element_seed(Hour {
             blame: self.0,
             columns: self.1,
+            ids: &ids,
             number: rows.len() as u64 + 1,
         })? {
             if rows.last().is_some_and(|last| last.hour >= row.hour) {
@@ -131,6 +133,7 @@ impl<'de> Visitor<'de> for Hours<'_> {
 struct Hour<'a> {
     blame: &'a Blame,
     columns: &'a Columns,
+    ids: &'a RefCell<[Option<String>; 2]>,
     number: u64,
 }
 
@@ -150,8 +153,20 @@ impl<'de> Visitor<'de> for Hour<'_> {
             let bit = match column {
                 Column::Measurement(index) | Column::Further(index, _) => 1 << index,
                 Column::Hour => HOUR_BIT,
-                // A client may pass whole records; a prediction needs nothing else of them.
-                Column::Patient | Column::Encounter | Column::Admitted | Column::Label => {
+                // A client may pass whole records, if they are all of one stay.
+                Column::Patient | Column::Encounter => {
+                    let id = map
+                        .next_value::<&RawValue>()?
+                        .get()
+                        .trim_matches(['"', ' ']);
+                    let known =
+                        &mut self.ids.borrow_mut()[usize::from(column == Column::Encounter)];
+                    if !["", "null"].contains(&id) && known.get_or_insert(id.into()) != id {
+                        return Err(refuse(Fault::SecondStay, column));
+                    }
+                    continue;
+                }
+                Column::Admitted | Column::Label => {
                     map.next_value::<IgnoredAny>()?;
                     continue;
                 }

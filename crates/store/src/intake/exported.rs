@@ -195,8 +195,17 @@ impl Chart {
         if standing.age == Age::Current {
             return only_adds || had_stored_values;
         }
-        // The series may be of any age, so it must not touch anything that was ever taken back.
-        let undoes_nothing = cells.iter().all(|cell| count_of(cell).is_none())
+        // The series may be of any age, so it must not touch anything that was ever taken back. But a stay
+        // that no series is known to have given has true counts, and a series may show more versions.
+        let corrections = &sent.provenance.corrected;
+        let has_later_version = |cell: &CellChange, count: u32| {
+            let key = (cell.hour, cell.column);
+            let shown = corrections.partition_point(|&it| it <= key)
+                - corrections.partition_point(|&it| it < key);
+            sources.is_none() && had_stored_values && cell.had_value && shown >= count as usize
+        };
+        let undoes_nothing = (cells.iter())
+            .all(|cell| count_of(cell).is_none_or(|count| has_later_version(cell, count)))
             && (cells.is_empty() || !self.is_removed(encounter));
         undoes_nothing
             && match sources {

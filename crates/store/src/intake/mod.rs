@@ -59,6 +59,8 @@ pub enum StayRefusal {
     Blind,
     /// It would change a value, a label or a date of which the chart has a newer version.
     Outdated,
+    /// It is new, and some of its results are stored under another of the patient's encounters.
+    Overlapping,
 }
 
 impl Chart {

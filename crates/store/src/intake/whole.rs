@@ -121,7 +121,9 @@ impl Chart {
             && self.is_removed_unknown_to(encounter, sent);
         let lacks_time =
             self.lacks_time(encounter, &(&changes.of_values | &changes.of_labels), as_of);
-        if !is_vouched_for && (!is_explained || ignores_removal || lacks_time) {
+        // The sender's word stands for a time only if it removes the whole stay, as one that is misfiled.
+        let is_excused = is_vouched_for && (!lacks_time || revision.rows.is_empty());
+        if !is_excused && (!is_explained || ignores_removal || lacks_time) {
             return Err(StayRefusal::Blind);
         }
 

@@ -44,7 +44,11 @@ pub async fn run(args: Args) -> Result<()> {
     let site = retry(PATIENCE, || site.with_further_columns()).await?;
     let body = match &args.file {
         None => io::read_to_string(io::stdin())?.into_bytes(),
-        Some(file) if file.extension().is_some_and(|ending| ending == "json") => {
+        Some(file)
+            if file
+                .extension()
+                .is_some_and(|ending| ending.eq_ignore_ascii_case("json")) =>
+        {
             std::fs::read(file).with_context(|| format!("cannot read {}", file.display()))?
         }
         Some(file) => {

@@ -8,7 +8,8 @@ use anyhow::{Context, Result, bail, ensure};
 use tamsin_client::shapes::{SystemDeclaration, Systems as KnownSystems, Timestamp};
 use tamsin_client::{Client, retry};
 use tamsin_fhir::{
-    Doubt, Export, Fault, LabelsFile, Mapping, Naming, Skip, is_common_uri, read_export_as_of,
+    Doubt, Export, Fault, LabelsFile, Mapping, Naming, Skip, is_common_uri, is_same_address,
+    read_export_as_of,
 };
 use tamsin_protocol::systems::{SHARED, UNCONFIRMED_A_SITE_MAX};
 use tamsin_records::{PatientId, Stay};
@@ -199,6 +200,15 @@ impl Args {
             ignored: self.systems.ignored.iter().cloned().collect(),
         };
         if let Some(system) = &self.fhir_id_system {
+            let mut names = known.declared.iter().map(|declared| &declared.name);
+            let twin =
+                names.find(|name| is_same_address(name, system) && !known.foreign.contains(name));
+            if let Some(twin) = twin.filter(|_| !known.knows(system)) {
+                bail!(
+                    "--fhir-id-system is another spelling of {twin}, and would store each stay again \
+                     under a second patient; pass `--fhir-id-system {twin}`"
+                );
+            }
             match naming.renamed.get(system) {
                 Some(ours) => ensure!(
                     naming.meaning(ours) == naming.id_system(),

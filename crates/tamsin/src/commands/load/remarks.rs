@@ -58,12 +58,7 @@ impl Remarks {
              they were extracted.",
             self.left_out.len()
         );
-        let duplicated = format!(
-            "{} stays are ALSO STORED UNDER ANOTHER PATIENT, with the same encounter id. \
-             Erasing one patient leaves the other's copy. Remove the wrong one: see \
-             \"One stay under two patients\" in the reference on records.",
-            self.duplicated.len()
-        );
+        let duplicated = describe_duplicates(self.duplicated.len());
         let refused = format!(
             "{} stays were NOT stored, because ANOTHER PATIENT HAS THEIR ENCOUNTER ID. If a stay has \
              moved to its right patient, have the old copy erased with `tamsin erase SITE \
@@ -94,6 +89,15 @@ impl Remarks {
         }
         text
     }
+}
+
+/// Says that so many stays have come under two patients.
+pub fn describe_duplicates(count: usize) -> String {
+    format!(
+        "{count} stays are ALSO STORED UNDER ANOTHER PATIENT, with the same encounter id. Erasing one \
+         patient leaves the other's copy. Remove the wrong one: see \"One stay under two patients\" in \
+         the reference on records."
+    )
 }
 
 #[cfg(test)]

@@ -16,6 +16,8 @@ use tamsin_fhir::Export;
 use tamsin_records::{Series, Stay};
 
 use super::add;
+use super::remarks::describe_duplicates;
+use crate::exit::Exit;
 use crate::progress;
 use crate::target::PATIENCE;
 
@@ -29,6 +31,9 @@ pub struct Refused {
     blind: BTreeSet<usize>,
     outdated: BTreeSet<usize>,
     under_another_patient: BTreeSet<usize>,
+    overlapping: BTreeSet<usize>,
+    /// These were stored, although another patient has them too.
+    duplicated: BTreeSet<usize>,
 }
 
 /// Stays of the same time, which are sent together.
@@ -73,11 +78,17 @@ pub async fn upload(
                 &mut refused.under_another_patient
             } else if reply.outdated.binary_search(row).is_ok() {
                 &mut refused.outdated
+            } else if reply.overlapping.binary_search(row).is_ok() {
+                &mut refused.overlapping
             } else {
                 &mut refused.blind
             };
             kind.insert(*lines.get(row).context("the site refused an unknown stay")?);
         }
+        let duplicated = reply.stays_duplicated.iter();
+        refused
+            .duplicated
+            .extend(duplicated.filter_map(|row| lines.get(row)));
         bar.inc(stays.len() as u64);
     }
     bar.finish_and_clear();
@@ -133,7 +144,10 @@ impl Refused {
             or has had these before and replaced them. Name the newest export and the newest labels. \
             If you have, export the results again, under each filter that you use, and name that too. \
             If a label or a date has truly gone back to an earlier value, give its time with --as-of";
+        let overlapping = "the site has their results under another Encounter, of which they are a part \
+            or which is a part of them. Label that one instead";
         let reasons = [
+            (&self.overlapping, overlapping),
             (&self.blind, blind),
             (&self.outdated, outdated),
             (&self.under_another_patient, moved),
@@ -141,24 +155,37 @@ impl Refused {
         let mut text = String::new();
         for (lines, reason) in reasons {
             if !lines.is_empty() {
-                let shown = Vec::from_iter(lines.iter().take(LINES_SHOWN).map(usize::to_string));
-                let more = if lines.len() > LINES_SHOWN {
-                    " and others"
-                } else {
-                    ""
-                };
-                text += &format!(
-                    "{} stays were NOT loaded ({}, line {}{more}): {reason}.\n",
-                    lines.len(),
-                    labels.display(),
-                    shown.join(", ")
-                );
+                let (count, places) = (lines.len(), places(labels, lines));
+                text += &format!("{count} stays were NOT loaded ({places}): {reason}.\n");
             }
+        }
+        if !self.duplicated.is_empty() {
+            let places = places(labels, &self.duplicated);
+            eprintln!(
+                "{} They are those of {places}.",
+                describe_duplicates(self.duplicated.len())
+            );
         }
         ensure!(
             text.is_empty(),
             "{text}They are stored as before, and any other stays were loaded"
         );
+        ensure!(
+            self.duplicated.is_empty(),
+            Exit::NeedsAttention(
+                "the load has finished, but some stays have come under two patients".into()
+            )
+        );
         Ok(())
     }
+}
+
+fn places(labels: &Path, lines: &BTreeSet<usize>) -> String {
+    let shown = Vec::from_iter(lines.iter().take(LINES_SHOWN).map(usize::to_string));
+    let more = if lines.len() > LINES_SHOWN {
+        " and others"
+    } else {
+        ""
+    };
+    format!("{}, line {}{more}", labels.display(), shown.join(", "))
 }
