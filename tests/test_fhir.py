@@ -137,7 +137,8 @@ def test_a_refusal_is_a_card_that_says_why(net):
         view(net, [*CHART, observation("09:50", measured(["8867-4"], 60, "/min"), "p2")])
     )
     unfetched = {"hook": "patient-view", "context": {"patientId": "p1"}}
-    assert net.call("site-1", "/cds-services/sepsis-risk", json=unfetched).status_code == 412
+    for call in [unfetched, unfetched | {"prefetch": None}]:
+        assert net.call("site-1", "/cds-services/sepsis-risk", json=call).status_code == 412
 
     net.kill("hub-1")
     eventually(lambda: net.call("site-1", "/readyz").status_code == 503)

@@ -220,9 +220,17 @@ def test_a_source_whose_clock_is_fast_does_not_undo_a_later_replacement(net: Fed
     route = "/v1/stays?replace=true&"
     dated = f"{route}as_of={datetime.now(UTC) + timedelta(minutes=4):%FT%TZ}"
     assert post(net, dated, "p,e,1,250,0\n").ok
-    assert post(net, route, "p,e,1,85,0\n").ok
-    assert post(net, dated, "p,e,1,250,0\n").ok
-    assert post(net, "/v1/records", "p,e,1,85,0\n").json()["unchanged"] == 1
+    assert post(net, route, "p,e,1,,0\n").json()["values_removed"] == 1
+    assert post(net, dated, "p,e,1,250,0\n").json()["refused"] == [1]
+    assert net.persist("site-1", "/v1/status")["records"] == 0
+
+
+def test_a_replacement_needs_a_time_to_change_what_came_with_one(net: Federation) -> None:
+    route = "/v1/stays?replace=true&"
+    assert post(net, f"{route}as_of=2026-03-02T00:00:00Z", "p,e,1,85,0\np,e,2,86,0\n").ok
+    for older in ["p,e,1,250,0\np,e,2,86,0\n", "p,e,1,85,0\n", "p,e,1,85,0\np,e,2,86,1\n"]:
+        assert post(net, route, older).json()["refused"] == [1]
+    assert post(net, f"{route}as_of=2026-03-03T00:00:00Z", "p,e,1,87,0\n").json()["values_removed"] == 1
 
 
 def test_a_source_whose_clock_is_fast_does_not_undo_a_later_correction(net: Federation) -> None:

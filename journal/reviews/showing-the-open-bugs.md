@@ -11,7 +11,7 @@ The entries below had none. Each still showed, and each script passed with its t
 | A hospital whose roster is unknown has lost its keys. | [A script](../../tests/known_bugs/ledger/hospital_without_keys_keeps_every_erasure_open.py) |
 | A rebooted site says `records_missing` after a recovery. | [A script](../../tests/known_bugs/ledger/rebooted_site_says_records_missing_after_a_recovery.py) |
 | An old value without a time passes for a correction. | [A script](../../tests/known_bugs/stays/undated_old_value_passes_for_a_correction.py) |
-| One stay lies under two patients, with other values. | [A script](../../tests/known_bugs/stays/stay_under_two_patients_outlives_its_erasure.py) |
+| One stay lies under two patients, with other values. | [Since fixed](../bugs/moved_stay_with_new_values_outlives_its_erasure.md) |
 | A removed hospital's standby answers. | [A script](../../tests/known_bugs/model/standby_answers_until_its_site_hears_of_the_removal.py) |
 | A damaged `standby.json` leaves no standby. | [A script](../../tests/known_bugs/model/damaged_standby_refuses_predictions.py). A second copy would help, but promise 141 has the site report the damage and refuse loads, and every retirement of a standby would have to reach both copies. We have not built it. |
 | A link from a time of doubt becomes a draft. | `open_bugs` in `crates/protocol` |

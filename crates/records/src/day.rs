@@ -33,6 +33,11 @@ impl Day {
         Self(number)
     }
 
+    /// Whether it lies in 1970. Earlier releases stored such dates of admission, which no stay has.
+    pub fn is_placeholder(self) -> bool {
+        i64::from(self.0) < DAYS_IN_1970
+    }
+
     /// The same day in the calendar.
     pub fn date(self) -> Date {
         EPOCH + SignedDuration::from_secs(i64::from(self.0) * SECONDS_A_DAY)

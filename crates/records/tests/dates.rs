@@ -49,6 +49,7 @@ fn a_doubtful_date_refuses_a_load_and_never_a_prediction() {
         ("2024", "year first"),
         ("1900-01-01", "placeholder"),
         ("1970-01-01", "placeholder"),
+        ("1970-01-21", "placeholder"),
         ("9999-12-31", "future"),
         ("2140-01-01", "future"),
         ("2024-03-02", "another date"),

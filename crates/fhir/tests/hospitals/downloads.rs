@@ -157,6 +157,33 @@ fn the_manifest_is_compared_with_what_the_files_hold() {
 }
 
 #[test]
+fn a_file_of_notices_stands_for_no_file_of_patients() {
+    let notice =
+        json!({"resourceType": "OperationOutcome", "issue": [{"severity": "information"}]});
+    for (counts, is_whole) in [
+        (&[1, 1, 2][..], true),
+        (&[1, 1, 2, 5], false),
+        (&[1, 1, 3], false),
+    ] {
+        let files = counts
+            .iter()
+            .zip(1..)
+            .map(|(count, url)| json!({"url": url.to_string(), "count": count}));
+        let manifest = json!({"output": Vec::from_iter(files), "error": [{"url": "notices"}]});
+        let files = [
+            ("3.ndjson", ndjson(&pulses())),
+            ("notices.ndjson", ndjson(std::slice::from_ref(&notice))),
+            ("manifest.json", ndjson(&[manifest])),
+        ];
+        assert_eq!(
+            read(&files).unwrap().gaps.is_empty(),
+            is_whole,
+            "{counts:?}"
+        );
+    }
+}
+
+#[test]
 fn an_empty_file_stands_only_for_one_that_it_is_named_after() {
     let kinds = ["Patient", "Encounter", "Observation", "Observation"];
     let files = kinds

@@ -341,10 +341,7 @@ fn a_stay_that_starts_on_a_date_alone_counts_from_its_first_reading_of_that_date
 
     let undated = encounter(json!({"period": {"start": "2026-03"}}));
     let error = load(&Mapping::default(), &undated, &others).err().unwrap();
-    assert!(
-        error.contains("or does not give the day"),
-        "{error}"
-    );
+    assert!(error.contains("or does not give the day"), "{error}");
 }
 
 #[test]

@@ -110,3 +110,16 @@ fn each_measurement_is_found_under_its_name() {
         );
     }
 }
+
+#[test]
+fn the_hours_of_two_stays_are_refused() {
+    for column in ["patient_id", "encounter_id"] {
+        for (second, is_taken) in [("7", true), ("null", true), (r#""8""#, false)] {
+            let hours = format!(r#"{{"hour":1,"{column}":"7"}},{{"hour":2,"{column}":{second}}}"#);
+            assert_eq!(
+                check(format!(r#"{{"hours":[{hours}]}}"#).as_bytes()),
+                is_taken
+            );
+        }
+    }
+}

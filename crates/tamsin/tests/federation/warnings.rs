@@ -67,8 +67,8 @@ async fn a_bad_value_is_left_out_and_named_and_the_stay_keeps_its_risk() -> Resu
     tamsin(region.dir(), "predict site-1 ../ward.csv")
         .fails(0, "warning: row 1-2: Temp was left out");
     let question = json!({"hours": [{"hour": 1, "HR": "secret", "Resp": 28}]});
-    fs::write(region.scratch().join("stay.json"), question.to_string())?;
-    let printed = tamsin(region.dir(), "predict site-1 ../stay.json").succeeds();
+    fs::write(region.scratch().join("stay.JSON"), question.to_string())?;
+    let printed = tamsin(region.dir(), "predict site-1 ../stay.JSON").succeeds();
     assert!(printed.contains("warning  HR was left out"), "{printed}");
 
     let ordinary = site.predict_stays(&stays(200)).await?;

@@ -11,6 +11,7 @@ mod rehearsal;
 mod remarks;
 mod stays;
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -274,6 +275,8 @@ fn share_out(
     is_federation: bool,
 ) -> Result<(Vec<Vec<PathBuf>>, usize)> {
     let (mut shares, mut unowned) = (vec![Vec::new(); sites.len()], 0);
+    // For each hospital that files are named after, the first of them.
+    let mut named = BTreeMap::new();
     for path in paths {
         let Listing { files, others } =
             Listing::of(path).with_context(|| format!("cannot read {}", path.display()))?;
@@ -289,7 +292,11 @@ fn share_out(
             let within = file.ancestors().take_while(|part| part.starts_with(path));
             let mut stems = within.filter_map(tamsin_records::stem);
             let is_nobodys = NOBODYS_RECORDS.iter().any(|name| file.ends_with(name));
-            let owner = match stems.find(|stem| is_federation && stem.parse::<SiteId>().is_ok()) {
+            let hospital = stems.find(|stem| stem.parse::<SiteId>().is_ok());
+            if let Some(name) = hospital.or(is_nobodys.then_some("nobody")) {
+                named.entry(name.to_owned()).or_insert_with(|| file.clone());
+            }
+            let owner = match hospital.filter(|_| is_federation) {
                 Some(name) => sites.iter().position(|site| *site == name),
                 None if is_federation && is_nobodys => None,
                 None => (sites.len() == 1).then_some(0),
@@ -303,6 +310,16 @@ fn share_out(
                 }
             }
         }
+    }
+    // Files that are all named after one other hospital may be a predecessor's.
+    if let (false, [one, other, ..]) = (is_federation, &Vec::from_iter(named.values())[..]) {
+        bail!(
+            "nothing was loaded: by their names, {} and {} are not one hospital's records, and \
+             erasures would miss another hospital's patients here. Name only this site's files, or \
+             rename them",
+            one.display(),
+            other.display()
+        );
     }
     ensure!(
         shares.iter().any(|files| !files.is_empty()),
@@ -429,9 +446,10 @@ mod tests {
             share_out(&files, &["site-1"], true)?,
             (vec![files[..2].to_vec()], 1)
         );
+        assert!(share_out(&files, &["site-1"], false).is_err());
         assert_eq!(
-            share_out(&files, &["site-1"], false)?,
-            (vec![files.to_vec()], 0)
+            share_out(&files[..2], &["site-3"], false)?,
+            (vec![files[..2].to_vec()], 0)
         );
         Ok(())
     }

@@ -1,9 +1,5 @@
 """Release 58204880 has loaded a series without manifests, in which a pulse was corrected. The first load after the upgrade has a further night, which corrects that
-pulse again, and its stay is refused.
-
-It is a wait, and breaks no promise.
-The cause is that the stay has no list of its exports yet, and a series of unknown age may not touch a corrected cell (crates/store/src/intake/exported.rs).
-It would be right to take the correction, as that release did, by the number of the cell's versions.
+pulse again. It must be taken, and the shorter series must then be refused (promise 179).
 
 With `control`, this release loads the first nights."""
 
@@ -36,6 +32,7 @@ def check() -> str:
     net = upgraded("58204880-undated-series", 1, write_past)
     net.start().settle()
     need(load(net, 3) == 0, "BUG: the next night of the series is refused")
+    need(load(net, 2) != 0, "BUG: the shorter series undoes the correction")
     return "ok"
 
 
