@@ -151,7 +151,7 @@ impl OldStays {
                 .history
                 .admitted
                 .iter()
-                .filter(|&(_, &day)| day < admitted_before);
+                .filter(|&(_, &day)| day < admitted_before && !day.is_placeholder());
             let stays = dates
                 .map(|(&encounter, _)| StoredStay::in_chart(resources, patient, &chart, encounter));
             old.stays.extend(stays.filter(|stay| !stay.is_erased));
