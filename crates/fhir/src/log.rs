@@ -102,8 +102,16 @@ pub(crate) fn read_log(path: &Path) -> Result<Vec<Run>, ExportError> {
         let own = runs
             .iter()
             .rposition(|run| run.export_id == event.export_id);
-        let resumed = || runs.iter().rposition(|run| run.verdict() != Verdict::Whole);
-        let place = own.or_else(resumed).filter(|&place| {
+        let resumed = || match &detail.transaction_time {
+            Some(time) => (runs.iter()).rposition(|run| run.request.time.as_ref() == Some(time)),
+            None => None,
+        };
+        let unfinished = || {
+            runs.len()
+                .checked_sub(1)
+                .filter(|&last| runs[last].verdict() != Verdict::Whole)
+        };
+        let place = own.or_else(resumed).or_else(unfinished).filter(|&place| {
             let times = runs[place]
                 .request
                 .time

@@ -55,7 +55,8 @@ impl Day {
     }
 
     /// The same for a number of days since 1970. Databases write 1900-01-01, 1970-01-01 or 9999-12-31
-    /// for want of a date, and a time in the wrong unit falls into 1970. A limit on age would erase such a stay at once or keep it for ever.
+    /// for want of a date, and a time in the wrong unit falls into 1970. A limit on age would erase such
+    /// a stay at once or keep it for ever.
     pub(crate) fn of_numbered_admission(number: i64) -> Result<Self, Fault> {
         // East of Greenwich it may be tomorrow already.
         let tomorrow = Timestamp::now().as_second() / SECONDS_A_DAY + 1;
