@@ -382,7 +382,7 @@ def test_resources_below_their_manifest_have_its_time(hospital: Hospital) -> Non
 @pytest.mark.parametrize("query", ["", f"?_since={at(1)}"])
 def test_the_manifests_of_a_series_in_one_folder_are_refused(hospital: Hospital, query: str) -> None:
     folder = hospital.export(1, "$export", BOTH)
-    for file in list(hospital.export(2, f"$export{query}", [pulse("anna", 0, 90)]).iterdir()):
+    for file in list(hospital.export(2, f"$export{query}", [pulse("anna", 0, 90), BOTH[5]]).iterdir()):
         file.rename(folder / f"later-{file.name}")
     for paths in [[folder], [folder / "all.ndjson", folder / "later-all.ndjson"]]:
         assert hospital.load(*paths) == (1, 0)
@@ -433,7 +433,7 @@ def test_one_more_export_makes_no_reinstated_stay_older(hospital: Hospital) -> N
     full = hospital.export(1, "$export", BOTH)
     first = hospital.export(2, f"$export?_since={at(1)}", [encounter("anna", "entered-in-error")])
     second = hospital.export(3, f"$export?_since={at(2)}", [encounter("anna"), pulse("anna", 2, 90)])
-    visits = hospital.export(4, "$export?_type=Encounter", [encounter("anna")])
+    visits = hospital.export(4, "$export?_type=Encounter", [encounter("anna"), encounter("bob")])
     assert hospital.load(full, first, visits) == (0, 2)
     assert hospital.load(full, first, second, visits) == (0, 3)
 
