@@ -237,8 +237,11 @@ async fn a_downloaded_folder_loads_unless_it_is_partial() -> Result<()> {
         fs::write(folder.join(companion), "not FHIR")?;
     }
     let list = |request, count| {
-        let output =
-            json!([{"type": "Observation", "url": "https://ehr.example/1", "count": count}]);
+        let output = json!([
+            {"type": "Observation", "url": "https://ehr.example/1", "count": count},
+            {"type": "Patient", "url": "https://ehr.example/2"},
+            {"type": "Encounter", "url": "https://ehr.example/3"},
+        ]);
         fs::write(
             folder.join("manifest.json"),
             json!({"request": request, "output": output}).to_string(),
