@@ -130,7 +130,9 @@ def test_a_unique_encounter_is_stored_under_one_patient_until_that_copy_is_erase
     assert (status["records"], status["records_missing"], client.drafts()) == (2, False, [])
 
 
-def test_the_erasure_of_a_patient_whose_stay_was_refused_opens_a_draft_of_the_stored_copy(net: Federation) -> None:
+def test_the_erasure_of_a_patient_whose_stay_was_refused_opens_a_draft_of_the_stored_copy(
+    net: Federation,
+) -> None:
     post(declare_unique(net), stay("bob", "V-7781"))
     assert post(net, stay("anna", "V-7781", 81))["stored"] == 0
     net.kill("site-1")

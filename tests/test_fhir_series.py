@@ -82,7 +82,10 @@ class Hospital:
         folder = self.export(hour, "$export", resources)
         (folder / "manifest.json").unlink()
         kickoff = {"exportUrl": f"{SERVER}/$export", "requestParameters": parameters}
-        events: list[tuple[str, Resource]] = [("kickoff", kickoff), ("status_complete", {"transactionTime": at(hour)})]
+        events: list[tuple[str, Resource]] = [
+            ("kickoff", kickoff),
+            ("status_complete", {"transactionTime": at(hour)}),
+        ]
         for kind in sorted({it["resourceType"] for it in resources}):
             file = {"fileUrl": kind, "resourceType": kind}
             events += [("download_request", file), ("download_complete", file)]
@@ -686,6 +689,29 @@ def test_no_export_from_before_a_fresh_start_returns_beside_it(hospital: Hospita
     hospital.net.kill("site-1")
     hospital.net.start("site-1")
     assert hospital.load(old, fresh, "--fhir-partial") == (1, 2)
+
+
+@pytest.mark.parametrize("by_table", [False, True])
+def test_labels_without_a_time_replace_dated_ones_only_with_a_later_export(
+    hospital: Hospital, by_table: bool
+) -> None:
+    def load(onset: int, *words: Path | str) -> int:
+        hospital.labels.write_text(f"patient_id,encounter_id,sepsis_onset\nanna,e-anna,{at(onset)}\n")
+        return hospital.load(*words)[0]
+
+    full = hospital.export(1, "$export", BOTH)
+    assert load(20, full) == 0
+    if by_table:
+        table = f"patient_id,encounter_id,hour,HR,SepsisLabel\n{SERVER}|anna,e-anna,1,80,1\n"
+        route, headers = f"/v1/records?as_of={at(3)}", {"Content-Type": "text/csv"}
+        assert hospital.net.persist("site-1", route, data=table, headers=headers)["stored"] == 1
+    else:
+        assert load(2, full, "--as-of", at(3)) == 0
+    hospital.net.kill("site-1")
+    hospital.net.start("site-1")
+    assert load(21, full) == 1
+    later = hospital.export(4, f"$export?_since={at(1)}", [pulse("anna", 1, 90)])
+    assert [load(21, full, later, "--as-of", at(4)), load(7, full, later)] == [0, 0]
 
 
 def test_a_failed_download_replaces_nothing(hospital: Hospital) -> None:

@@ -243,7 +243,9 @@ def test_a_source_whose_clock_is_fast_does_not_undo_a_later_correction(net: Fede
     assert post(net, ahead(3), "p,e,1,250,0\n").json()["left_out"] == 1
 
 
-def test_a_load_without_a_time_changes_nothing_that_a_dated_load_wrote(net: Federation, tmp_path: Path) -> None:
+def test_a_load_without_a_time_changes_nothing_that_a_dated_load_wrote(
+    net: Federation, tmp_path: Path
+) -> None:
     post(net, "/v1/records?as_of=2026-03-02T00:00:00Z", "p,e,1,85,0\np,e,2,,0\np,e,3,87,0\n")
     post(net, "/v1/records", "p,e,1,85,0\n")
     net.kill("site-1")

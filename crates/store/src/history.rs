@@ -17,7 +17,7 @@ use crate::likeness::Likeness;
 use crate::sendings::StaySendings;
 use crate::sources::{Onsets, Sources};
 use crate::stated::Hours;
-use crate::times::{CorrectedCells, StayTimes};
+use crate::times::{AsOf, CorrectedCells, StayTimes, is_later};
 
 /// What loads have done to a patient's records. It has no measurement's value. It depends on the
 /// order of past loads, so training must never read it.
@@ -59,6 +59,9 @@ pub struct History {
     /// The hours of each stay that a load with a time has sent.
     #[serde(skip)]
     pub(crate) stated: BTreeMap<u128, Hours>,
+    /// The latest time that a load has stated for each stay's labels. Their other times may be of arrival.
+    #[serde(skip)]
+    pub(crate) labelled_ms: BTreeMap<u128, u64>,
     /// The likenesses of each stay's later hours.
     #[serde(skip)]
     pub(crate) later_likenesses: BTreeMap<u128, Vec<Likeness>>,
@@ -122,6 +125,20 @@ impl History {
         }
     }
 
+    /// Notes the time that a load has stated for a stay's labels, if any.
+    pub(crate) fn note_labelled(&mut self, encounter: u128, time_ms: Option<u64>) {
+        if let Some(time_ms) = time_ms {
+            let known_ms = self.labelled_ms.entry(encounter).or_default();
+            *known_ms = time_ms.max(*known_ms);
+        }
+    }
+
+    /// Whether labels that state no time come with measurements from before the stored labels' stated time.
+    pub(crate) fn has_later_labelling(&self, encounter: u128, as_of: AsOf) -> bool {
+        as_of.labels_ms.is_none()
+            && is_later(self.labelled_ms.get(&encounter).copied(), as_of.values_ms)
+    }
+
     /// Whether both have the same times for all hours and dates.
     pub fn has_times_of(&self, other: &Self) -> bool {
         self.times == other.times
@@ -155,6 +172,7 @@ impl History {
             onsets,
             corrected,
             stated,
+            labelled_ms,
             later_likenesses,
             forgotten_ms: _,
             may_have_padding: _,
@@ -188,6 +206,7 @@ impl History {
         names.remove(&encounter);
         corrected.retain(|&(stay, _), _| stay != encounter);
         stated.remove(&encounter);
+        labelled_ms.remove(&encounter);
         later_likenesses.remove(&encounter);
         disputes.forget_stay(encounter);
         if let Some(since_loss) = since_loss {

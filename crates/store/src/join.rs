@@ -289,6 +289,9 @@ impl Chart {
             own.or_default().extend(spellings);
         }
         self.history.names.extend(&other.history.names);
+        for (&encounter, &time_ms) in &other.history.labelled_ms {
+            self.history.note_labelled(encounter, Some(time_ms));
+        }
         for (&encounter, later) in &other.history.later_likenesses {
             let own = self.history.later_likenesses.entry(encounter);
             own.or_insert_with(|| later.clone());

@@ -2,7 +2,8 @@
 //!
 //! ```text
 //! TRU5: all that TRF5 has, of a patient whom no load has named since a frame of the first format
-//! TRF5: the rows that were given up | all that TRF3 has | the rest of the history
+//! TRF5: the rows that were given up | all that TRF3 has | the rest of the history | the stated times of
+//!       labels, which the first frames of this format lack
 //! TRU3: all that TRG3 has, of a patient whom no load has named since a frame of the first format
 //! TRG3: the rows that were given up | all that TRF3 has
 //! TRF3: holding | ancestors | likenesses | ages | corrections | history
@@ -78,6 +79,7 @@ impl Notes {
             &history.spellings,
             &history.sources,
             &history.onsets,
+            &history.labelled_ms,
         );
         let given_up = given_up.map(Chart::encode).unwrap_or_default();
         let notes = (for_index, corrections, history, newer_fields, newest_fields);
@@ -141,13 +143,19 @@ impl Notes {
             ) = postcard::take_from_bytes(rest)?;
             if magic == MAGIC {
                 (
-                    history.unordered_rows,
-                    history.stated,
-                    history.names,
-                    history.spellings,
-                    history.sources,
-                    history.onsets,
-                ) = postcard::from_bytes(rest)?;
+                    (
+                        history.unordered_rows,
+                        history.stated,
+                        history.names,
+                        history.spellings,
+                        history.sources,
+                        history.onsets,
+                    ),
+                    rest,
+                ) = postcard::take_from_bytes(rest)?;
+                if !rest.is_empty() {
+                    history.labelled_ms = postcard::from_bytes(rest)?;
+                }
             } else if !rest.is_empty() {
                 history.unordered_rows = postcard::from_bytes(rest)?;
             }

@@ -24,7 +24,9 @@ def check() -> str:
         manifest = {"transactionTime": at(hour), "request": f"{SERVER}/Group/{request}", "output": files}
         (folder / "manifest.json").write_text(json.dumps(manifest))
     say(cli(verb, site, medical, surgical, *flags))
-    need(c.total("records") == 0, "BUG: a Group's increment is stored as a whole stay without its full export")
+    need(
+        c.total("records") == 0, "BUG: a Group's increment is stored as a whole stay without its full export"
+    )
     return "ok"
 
 

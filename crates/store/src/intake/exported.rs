@@ -262,7 +262,11 @@ impl Chart {
         let times = self.times(encounter);
         let is_older = match as_of.labels_ms {
             Some(_) => is_later(times.labels_ms, as_of.labels_ms),
-            None => is_replaced || standing.age == Age::Older,
+            None => {
+                is_replaced
+                    || standing.age == Age::Older
+                    || self.history.has_later_labelling(encounter, as_of)
+            }
         };
         // Without times, a correction has that of its arrival, which is later than its export.
         let may_skip_hours = standing.continues && as_of.labels_ms.is_none();

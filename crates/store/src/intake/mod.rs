@@ -147,6 +147,7 @@ impl Chart {
         if is_relabelled {
             times.former_onsets.insert(onset(stored));
             self.forget_labelling(encounter);
+            self.history.note_labelled(encounter, as_of.labels_ms);
         }
         self.set_times(encounter, times);
         self.note_sent(encounter, &taken, false);

@@ -113,6 +113,7 @@ impl Chart {
         if changes.have_older_values(&times, as_of)
             || changes.have_older_labels(&times, as_of, is_vouched_for)
             || may_be_replaced
+            || (is_relabelled && self.history.has_later_labelling(encounter, as_of))
         {
             return Err(StayRefusal::Outdated);
         }
@@ -196,6 +197,7 @@ impl Chart {
             is_vouched_for,
         };
         self.note_labelling(encounter, load);
+        self.history.note_labelled(encounter, as_of.labels_ms);
         if as_of.values_ms.is_some() {
             let hours = revision.rows.iter().map(|row| row.hour);
             self.history.note_stated(encounter, hours);
