@@ -479,12 +479,16 @@ fn a_placeholder_or_a_slip_becomes_no_hour() {
     ] {
         let undated = encounter(json!({"period": {"start": start}}));
         assert!(
-            load(&mapping, &undated, &[first.clone()])
+            load(&mapping, &undated, std::slice::from_ref(&first))
                 .err()
                 .unwrap()
                 .contains("placeholder")
         );
-        let card = ChartedStay::read(&mapping, call(&undated, bundle(&[first.clone()]))).unwrap();
+        let card = ChartedStay::read(
+            &mapping,
+            call(&undated, bundle(std::slice::from_ref(&first))),
+        )
+        .unwrap();
         assert_eq!(
             (
                 hours(&card.rows).as_str(),
@@ -495,7 +499,7 @@ fn a_placeholder_or_a_slip_becomes_no_hour() {
     }
     let slipped = encounter(json!({"period": {"start": "2016-03-10T00:00:00Z"}}));
     assert!(
-        load(&mapping, &slipped, &[first.clone()])
+        load(&mapping, &slipped, std::slice::from_ref(&first))
             .err()
             .unwrap()
             .contains("a slip")
