@@ -116,6 +116,11 @@ impl<T: Content> Signed<T> {
             Invalid::Signature(*issuer, "the whole document"),
         )?;
         let mut explanation = content.check(*issuer, trust)?;
+        let is_removed = |name: &String| {
+            name.parse()
+                .is_ok_and(|site| decided.membership().is_removed(site))
+        };
+        explanation.silent_members.retain(|name| !is_removed(name));
         explanation.checked.extend(hospital_names(trust));
         Ok(explanation)
     }

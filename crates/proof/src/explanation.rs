@@ -19,6 +19,9 @@ pub struct Explanation {
     pub trusted: Vec<String>,
     /// Hospitals for which the hub speaks, because they did not confirm their own rosters.
     pub silent: Vec<String>,
+    /// Those of them that are still members. A removed hospital may never answer again.
+    #[serde(skip)]
+    pub silent_members: Vec<String>,
     /// Whether the ledger has lost part of the story.
     pub recovered: bool,
     /// Whether an identifier that is linked to the erased person is not erased yet.
@@ -45,6 +48,11 @@ impl Explanation {
              were among them",
             self.unsure_sites.join(", ")
         );
+        let silent = format!(
+            "{} did not confirm whom they held, so a holder may be missing; fetch the certificate \
+             again once they are back",
+            self.silent_members.join(", ")
+        );
         let reasons = [
             (
                 self.identifiers_remain,
@@ -55,6 +63,7 @@ impl Explanation {
                 "a hospital that turned out to hold this patient has not finished erasing them",
             ),
             (!self.unsure_sites.is_empty(), &unsure),
+            (!self.silent_members.is_empty(), &silent),
             (
                 self.checks_skipped,
                 "the audit could not make every check; audit again when the site is at rest",

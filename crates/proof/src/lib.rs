@@ -18,7 +18,9 @@ mod story;
 mod verify;
 
 pub use archive::{Source, Unprovable};
-pub use certificate::{AddendumSummary, Certificate, Evidence, PRINT_STYLE, Summary};
+pub use certificate::{
+    AddendumSummary, Certificate, Evidence, FurtherSummary, Holding, PRINT_STYLE, Role, Summary,
+};
 pub use document::{Content, Signed};
 pub use encoding::decode;
 pub use explanation::Explanation;

@@ -16,6 +16,7 @@ mod serving;
 
 use std::collections::BTreeSet;
 
+pub use across::erasures::further_holders::FurtherHolder;
 pub use across::recovery::keepers::{KEEPERS_MAX, is_quorum, meets_every_quorum, quorum_of};
 pub use across::serving::lost_leases::lease_witnesses;
 use erasures::late_holdings::Moment;
@@ -218,7 +219,7 @@ impl State {
                 self.note_listed_apart(identifiers);
                 self.erasures.resolve(log_index, identifiers);
                 self.find_late_holders(now, identifiers);
-                self.amend_those_not_found(now, identifiers);
+                self.amend_earlier(now, identifiers);
                 self.amend_stays(now, identifiers);
             }
             Event::Link(links) => {

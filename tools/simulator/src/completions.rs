@@ -157,10 +157,10 @@ pub(crate) fn qualify(told: &mut Told, ledger: &State, statuses: &[ErasureStatus
             addendum.completed_ms.is_none() && identifiers.any(|id| is_member(id) && !is_done(id))
         });
         if status.stage < Stage::Complete {
-            let is_purging = status
-                .addenda
-                .iter()
-                .any(|addendum| addendum.purged_ms.is_none());
+            // An addendum for what another request is erasing excuses nothing of this one.
+            let is_purging = status.addenda.iter().any(|addendum| {
+                addendum.purged_ms.is_none() && addendum.identifiers.iter().any(is_member)
+            });
             if is_purging || !status.unknown.is_empty() || !erasures.is_resolved(status.pseudonym) {
                 told.purged -= patient;
             }

@@ -14,7 +14,7 @@ use tamsin_client::shapes::{
 };
 use tamsin_office::{Action, Event};
 use tamsin_proof::audit::Challenge;
-use tamsin_proof::{Certificate, Evidence, Explanation, Signed};
+use tamsin_proof::{Certificate, Evidence, Explanation, Holding, Signed};
 use tamsin_protocol::{LogIndex, Millis, Pseudonym, Query, Stage, Wanted, encoded_bytes};
 use tokio::sync::Semaphore;
 use utoipa::IntoParams;
@@ -201,7 +201,7 @@ pub async fn printable(
 #[utoipa::path(
     get, path = "/v1/erasures/{id}/holders", tag = "proof", params(("id" = String, Path)),
     responses(
-        (status = 200, description = "`holders`, each with its `site` and its `retirements`, or `unlisted` if the ledger had no room for those.", body = Object),
+        (status = 200, description = "`holders`, each with its `site`, the `erasure` of the identifier that it held, and its `role`: `request`, `addendum`, `linked_erasure` or `possible_match`. One that `is_signed` has its `retirements`, or `unlisted` if the ledger had no room for those.", body = Object),
         (status = 404, description = "No erasure has that id."),
         (status = 409, description = "The erasure is not complete yet."),
     )
@@ -212,14 +212,24 @@ pub async fn holders(
     Named(id): Named<Pseudonym>,
 ) -> Result<impl IntoResponse> {
     let write = |certificate: &Signed<Certificate>, _: &Explanation| {
-        let holders = certificate.content.evidence.holders.iter();
-        let holders = holders.filter(|it| !it.has_stored_nothing()).map(|holder| {
-            json!({
-                "site": holder.site.to_string(),
-                "retirements": holder.all_retirements(),
-                "unlisted": holder.is_unlisted(),
-            })
-        });
+        let holdings = certificate.content.evidence.holdings().into_iter();
+        let holders = holdings.map(
+            |Holding {
+                 site,
+                 identifier,
+                 role,
+                 proof,
+             }| {
+                json!({
+                    "site": site.to_string(),
+                    "erasure": identifier,
+                    "role": role,
+                    "is_signed": proof.is_some(),
+                    "retirements": proof.map(|it| it.all_retirements()).unwrap_or_default(),
+                    "unlisted": proof.is_some_and(|it| it.is_unlisted()),
+                })
+            },
+        );
         json!({ "holders": Vec::from_iter(holders) }).to_string()
     };
     let body = issue(app, Action::RequestOpened, &pass, id, write).await?;

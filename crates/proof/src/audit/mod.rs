@@ -397,6 +397,7 @@ impl Report {
             checked,
             trusted,
             silent: Vec::new(),
+            silent_members: Vec::new(),
             recovered: false,
             identifiers_remain: false,
             addenda_open: false,

@@ -64,6 +64,7 @@ impl Evidence {
                     steps,
                     supplement,
                     end_of_wait: end_of_wait.map(|entry| entry.header.log_index),
+                    further: self.further.as_ref(),
                 },
             )
         };
@@ -123,7 +124,8 @@ impl Evidence {
             )?,
         }
         self.check_completion()?;
-        self.check_supplement(trust)?;
+        self.check_supplement()?;
+        self.check_other_holders(trust)?;
         self.check_history()?;
         Ok(dating)
     }
@@ -167,12 +169,16 @@ impl Evidence {
         })
     }
 
-    /// That each complete addendum has its holder's signature and a fence of its own.
-    fn check_supplement(&self, trust: &Trust) -> Result<(), Invalid> {
-        let Some(supplement) = &self.supplement else {
-            return Ok(());
-        };
-        for late in &supplement.late_holders {
+    /// That each holder besides the request's own has its signature and a fence of its own.
+    fn check_other_holders(&self, trust: &Trust) -> Result<(), Invalid> {
+        for further in self.further_holders() {
+            let mut signed = further.proof.iter().map(|late| &late.holder);
+            require(
+                signed.all(|it| (it.site, it.identifier) == (further.site, further.identifier)),
+                Invalid::Unattested(further.site),
+            )?;
+        }
+        for late in self.other_proofs() {
             self.check_holder(&late.holder, late.owed_since, trust)?;
             self.check_clearing(&late.clearing, trust)?;
             require(
@@ -180,6 +186,14 @@ impl Evidence {
                 Invalid::Unproven("a late holder was clean before its fence"),
             )?;
         }
+        Ok(())
+    }
+
+    /// That each complete addendum has its holder's signature.
+    fn check_supplement(&self) -> Result<(), Invalid> {
+        let Some(supplement) = &self.supplement else {
+            return Ok(());
+        };
         // Only a lost ledger can have taken a holder's signature with it.
         let may_lack_proofs = self.head.head.epoch > 0;
         require(

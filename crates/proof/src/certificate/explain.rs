@@ -43,9 +43,9 @@ impl Certificate {
             match id.is_stay() {
                 true => "The id is that of one stay, which only that hospital can name.".into(),
                 false => format!(
-                    "By the rosters of all {}, the patient was held by {}.",
+                    "By the rosters of all {}, {}.",
                     counted(sites().count(), "hospital"),
-                    summary.held_by()
+                    self.held_by()
                 ),
             },
         ];
@@ -138,6 +138,7 @@ impl Certificate {
             verdict,
             checked,
             trusted,
+            silent_members: silent.clone(),
             silent,
             recovered: *recovered,
             identifiers_remain: summary.identifiers_remain,
@@ -149,6 +150,37 @@ impl Certificate {
             members_on_trust: false,
             checks_skipped: false,
             favourable: true,
+        }
+    }
+
+    /// Whether the patient may have had records besides those under this request's identifiers.
+    pub(super) fn is_of_part(&self) -> bool {
+        let summary = &self.summary;
+        summary.identifiers_remain
+            || !(summary.addenda.is_empty() && summary.further_holders.is_empty())
+            || summary.outcome == Finding::Erased && summary.holders.is_empty()
+            || self.evidence.may_omit_holdings()
+    }
+
+    /// What the rosters prove. They speak only of this request's identifiers.
+    fn held_by(&self) -> String {
+        let Self { summary, evidence } = self;
+        let is_own = |id| evidence.identifiers().any(|(own, _)| own == id);
+        let own = evidence.holdings().into_iter();
+        let own = own.filter(|holding| is_own(holding.identifier));
+        let holders = names(BTreeSet::from_iter(own.map(|holding| holding.site))).join(", ");
+        let is_unsure = summary.recovered || !summary.unsure_sites.is_empty();
+        let is_of_part = self.is_of_part();
+        let holders = match (holders.is_empty(), is_unsure) {
+            (true, true) => "none of them, as far as is still known".into(),
+            (true, false) => "none of them".into(),
+            (false, true) => holders + ", as far as is still known",
+            (false, false) if is_of_part => holders,
+            (false, false) => holders + " and no other",
+        };
+        match is_of_part {
+            true => format!("the identifiers of this request were held by {holders}"),
+            false => format!("the patient was held by {holders}"),
         }
     }
 
@@ -164,7 +196,8 @@ impl Certificate {
             format!("A linked identifier is NOT erased yet: its erasure {id} is under way.")
         });
         let is_found = self.summary.outcome == Finding::Erased;
-        let elsewhere = (is_found && self.summary.holders.is_empty()).then(|| {
+        let is_unnamed = self.summary.holders.is_empty() && self.summary.further_holders.is_empty();
+        let elsewhere = (is_found && is_unnamed).then(|| {
             let linked = "under an identifier that was linked later, and whose erasure has a \
                           certificate of its own";
             match self.summary.recovered {
@@ -240,9 +273,12 @@ impl Certificate {
             .iter()
             .map(|departure| departure.site)
             .collect();
+        let whose = match self.is_of_part() {
+            true => "the contribution of every holder of this request's identifiers",
+            false => "every holder's contribution",
+        };
         checked.push(format!(
-            "Version {} (entry {}) is the first in which every holder's contribution was \
-                 replaced or withdrawn.",
+            "Version {} (entry {}) is the first in which {whose} was replaced or withdrawn.",
             clearing.version,
             clearing.version_place.log_index()
         ));
@@ -274,7 +310,9 @@ impl Summary {
             _ if self.identifiers_remain => "the identifiers that were erased",
             _ => "this identifier, or any linked to it",
         };
-        if self.outcome == Finding::NotFound && !self.addenda.is_empty() {
+        let has_turned_up =
+            !self.addenda.is_empty() || self.further_holders.iter().any(|it| it.is_linked);
+        if self.outcome == Finding::NotFound && has_turned_up {
             return Some(format!(
                 "At that time no hospital was known to hold {what}."
             ));
@@ -285,25 +323,6 @@ impl Summary {
         };
         (self.outcome == Finding::NotFound)
             .then(|| finding + " If the patient has records, check the spelling and the system.")
-    }
-
-    fn held_by(&self) -> String {
-        if !self.addenda.is_empty() {
-            let named = self.holders.iter().map(|holder| format!("{holder}, "));
-            return named.collect::<String>()
-                + "the hospitals of the addenda, and no other that is known";
-        }
-        match (
-            self.holders.join(", "),
-            self.recovered || !self.unsure_sites.is_empty(),
-        ) {
-            (holders, true) if holders.is_empty() => {
-                "none of them, as far as is still known".into()
-            }
-            (holders, true) => holders + ", as far as is still known",
-            (holders, false) if holders.is_empty() => "none of them".into(),
-            (holders, false) => holders + " and no other",
-        }
     }
 }
 

@@ -7,6 +7,7 @@ use tamsin_protocol::{
 };
 use tamsin_state::{Fence, State};
 
+use super::holders::{FURTHER_HOLDERS_MAX, Further, FurtherHolder};
 use super::{
     Attested, CleanSlot, Clearing, EarlyPurge, ErasureRequest, Evidence, Holder, Included,
     LateHolder, Person, Place, RosterExcerpt, SignedRemainder, Subject, Supplement, Times, Word,
@@ -29,8 +30,12 @@ pub(crate) struct ErasureEntries {
     first_fence: Stub,
     /// Whether the other entries do not show that fence.
     needs_first_fence: bool,
-    /// The entry that dates the purge, if that had to wait for more than its holders.
-    end_of_wait: Option<Stub>,
+    /// The entry that dates the purge.
+    purged: Stub,
+    /// Whether the purge had to wait for more than its holders.
+    purge_waited: bool,
+    /// One more than a certificate names, if there are so many.
+    further: Vec<(tamsin_state::FurtherHolder, Option<LateEntries>)>,
     completed: Stub,
     /// What is left of the person, and the log index at which that was so.
     remainder: (LogIndex, Remainder),
@@ -56,6 +61,47 @@ struct LateEntries {
     clearing: (Stub, Stub),
 }
 
+impl LateEntries {
+    /// Nothing, unless `site` has attested its retraining.
+    fn new(
+        state: &State,
+        (site, identifier): (SiteId, Pseudonym),
+        owed_since: LogIndex,
+        fence: Fence,
+    ) -> Option<Self> {
+        Some(Self {
+            owed_since,
+            holding: Holding::new(state, site, identifier, fence)?,
+            clearing: (
+                Stub::new(state, fence.cleared),
+                Stub::new(state, fence.fenced),
+            ),
+        })
+    }
+
+    /// Nothing, unless the other request is fenced and this holder has attested its retraining.
+    fn of_further(state: &State, further: tamsin_state::FurtherHolder) -> Option<Self> {
+        let (erasures, identifier) = (state.erasures(), further.identifier);
+        let fence = erasures
+            .fences(identifier)
+            .nth(erasures.round(identifier))?;
+        let accepted = erasures.get(identifier)?.accepted;
+        Self::new(state, (further.site, identifier), accepted, fence)
+    }
+
+    fn gather(
+        &self,
+        archive: &mut Archive,
+        roster_snapshot: &RosterSnapshot,
+    ) -> Result<LateHolder, Unprovable> {
+        Ok(LateHolder {
+            owed_since: self.owed_since,
+            holder: self.holding.holder(archive, roster_snapshot)?,
+            clearing: Clearing::gather(self.clearing, archive, roster_snapshot)?,
+        })
+    }
+}
+
 impl SupplementEntries {
     fn new(state: &State, pseudonym: Pseudonym) -> Option<Self> {
         let (erasures, status) = (state.erasures(), state.status(pseudonym)?);
@@ -71,24 +117,18 @@ impl SupplementEntries {
                 .take_while(|&other| has_turned_up && other != fence)
                 .last();
             let accepted = erasures.get(late.identifier)?.accepted;
-            late_holdings.push(LateEntries {
-                owed_since: before.map_or(accepted, |before| before.fenced),
-                holding: Holding::new(state, late.site, late.identifier, fence)?,
-                clearing: (
-                    Stub::new(state, fence.cleared),
-                    Stub::new(state, fence.fenced),
-                ),
-            });
+            let owed_since = before.map_or(accepted, |before| before.fenced);
+            let holding = (late.site, late.identifier);
+            late_holdings.push(LateEntries::new(state, holding, owed_since, fence)?);
         }
         for (site, identifier, fence) in state.returned_holders(pseudonym)? {
-            late_holdings.push(LateEntries {
-                owed_since: erasures.get(identifier)?.accepted,
-                holding: Holding::new(state, site, identifier, fence)?,
-                clearing: (
-                    Stub::new(state, fence.cleared),
-                    Stub::new(state, fence.fenced),
-                ),
-            });
+            let accepted = erasures.get(identifier)?.accepted;
+            late_holdings.push(LateEntries::new(
+                state,
+                (site, identifier),
+                accepted,
+                fence,
+            )?);
         }
         Some(Self {
             times: Times::of(&status)?,
@@ -106,13 +146,8 @@ impl SupplementEntries {
         roster_snapshot: &RosterSnapshot,
         reported_times: Option<Times>,
     ) -> Result<Supplement, Unprovable> {
-        let late_holders = self.late_holdings.iter().map(|late| {
-            Ok(LateHolder {
-                owed_since: late.owed_since,
-                holder: late.holding.holder(archive, roster_snapshot)?,
-                clearing: Clearing::gather(late.clearing, archive, roster_snapshot)?,
-            })
-        });
+        let late_holders = self.late_holdings.iter();
+        let late_holders = late_holders.map(|late| late.gather(archive, roster_snapshot));
         Ok(Supplement {
             outcome: self.outcome,
             unsure: self.unsure.clone(),
@@ -182,7 +217,11 @@ impl ErasureEntries {
         holdings.sort_by_key(|holding| holding.site);
         let left = state.remainder(pseudonym);
         let supplement = SupplementEntries::new(state, pseudonym)?;
+        let further = state.further_holders(pseudonym).into_iter();
+        let further = further.take(FURTHER_HOLDERS_MAX + 1);
+        let further = Vec::from_iter(further.map(|it| (it, LateEntries::of_further(state, it))));
         let needs_supplement = !(supplement.addenda.is_empty()
+            && further.is_empty()
             && supplement.unsure.is_empty()
             && supplement.late_holdings.is_empty())
             || own.purge_waited
@@ -196,7 +235,9 @@ impl ErasureEntries {
             holdings,
             first_fence: stub(first_fenced),
             needs_first_fence: first_fenced < fenced || delayed > fenced,
-            end_of_wait: own.purge_waited.then(|| stub(own.purged)),
+            purged: stub(own.purged),
+            purge_waited: own.purge_waited,
+            further,
             completed: stub(own.completed),
             remainder: (state.last_index(), left),
             supplement,
@@ -207,7 +248,8 @@ impl ErasureEntries {
     /// The log index that a snapshot must reach to have them all.
     pub(crate) fn last_index(&self) -> LogIndex {
         let listed = self.person.as_ref().map_or(0, |(entry, _)| entry.log_index);
-        let late = self.supplement.late_holdings.iter();
+        let further = self.further.iter().flat_map(|(_, late)| late);
+        let late = self.supplement.late_holdings.iter().chain(further);
         let late = late.flat_map(|late| [late.holding.attested, late.clearing.1]);
         late.fold(self.completed.log_index.max(listed), |last, entry| {
             last.max(entry.log_index)
@@ -262,9 +304,12 @@ impl ErasureEntries {
                     .gather(archive, roster_snapshot, reported_times)
             })
             .transpose()?;
+        let further = self.further(archive, roster_snapshot)?;
+        let end_of_wait = further.as_ref().map(|_| self.purged);
         let subject = Subject {
             supplement: supplement.as_ref(),
-            end_of_wait: self.end_of_wait.map(|entry| entry.log_index),
+            further: further.as_ref(),
+            end_of_wait: end_of_wait.map(|entry| entry.log_index),
             id,
             head: head.head,
             steps: Some((
@@ -278,7 +323,7 @@ impl ErasureEntries {
                 .map(|it| included(roster_snapshot, it.header))
         };
         let first_fence = first_fence.map(&mut show).transpose()?;
-        let end_of_wait = self.end_of_wait.map(&mut show).transpose()?;
+        let end_of_wait = end_of_wait.map(&mut show).transpose()?;
         let completion = show(self.completed)?;
         let mut evidence = Evidence {
             id,
@@ -298,6 +343,7 @@ impl ErasureEntries {
             first_fence,
             supplement,
             end_of_wait,
+            further,
         };
         for size in evidence
             .earlier_heads()
@@ -311,6 +357,31 @@ impl ErasureEntries {
             });
         }
         Ok(evidence)
+    }
+
+    fn further(
+        &self,
+        archive: &mut Archive,
+        roster_snapshot: &RosterSnapshot,
+    ) -> Result<Option<Further>, Unprovable> {
+        let mut holders = Vec::new();
+        for (further, late) in self.further.iter().take(FURTHER_HOLDERS_MAX) {
+            let proof = late.as_ref().map(|it| it.gather(archive, roster_snapshot));
+            holders.push(FurtherHolder {
+                site: further.site,
+                identifier: further.identifier,
+                is_linked: further.is_linked,
+                proof: proof.transpose()?,
+            });
+        }
+        // After a wait, even an empty list says something.
+        Ok(
+            (self.purge_waited || !holders.is_empty()).then_some(Further {
+                holders,
+                has_more: self.further.len() > FURTHER_HOLDERS_MAX,
+                purge_waited: self.purge_waited,
+            }),
+        )
     }
 
     fn person(

@@ -7,6 +7,9 @@ mod addendum;
 mod check;
 mod explain;
 mod gather;
+mod holders;
+#[cfg(test)]
+mod holders_tests;
 #[cfg(test)]
 mod person_tests;
 mod print;
@@ -22,6 +25,8 @@ use std::collections::{BTreeMap, BTreeSet};
 pub use addendum::AddendumSummary;
 use ed25519_dalek::{Signature, Signer as _, SigningKey, VerifyingKey};
 pub(crate) use gather::ErasureEntries;
+use holders::Further;
+pub use holders::{FurtherSummary, Holding, Role};
 pub use print::PRINT_STYLE;
 use serde::{Deserialize, Deserializer, Serialize};
 use tamsin_founding::Trust;
@@ -39,6 +44,7 @@ use crate::{Content, Explanation, Invalid};
 
 const FORMAT_WITH_SUPPLEMENT: &str = "tamsin certificate 5";
 const FORMAT_WITH_END_OF_WAIT: &str = "tamsin certificate 6";
+const FORMAT_WITH_FURTHER_HOLDERS: &str = "tamsin certificate 7";
 
 /// Proof that one erasure is complete.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -70,13 +76,14 @@ pub struct Summary {
     pub purged_at: String,
     /// When the last holder had also purged and retrained.
     pub completed_at: String,
-    /// The hospitals that held the patient, under any identifier.
+    /// The hospitals that held the patient under an identifier of this request, or under a linked one
+    /// that they had purged by `purged_at`.
     pub holders: Vec<String>,
     /// Whether the ledger lost entries between the request and its completion. The holders are then
     /// those that still knew of the patient, and the versions and checkpoints those of the
     /// steps taken again.
     pub recovered: bool,
-    /// The first version that owes nothing to the patient. With no holder, none ever did.
+    /// The first version that owes nothing to what `holders` had of the patient. With no holder, none ever did.
     pub first_clean_version: Option<Digest>,
     /// The holders that turned up after the completion, oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -88,6 +95,9 @@ pub struct Summary {
     /// serving. It is left out under the strict rule, and is null if a lost ledger took it along.
     #[serde(default = "strict_rule", skip_serializing_if = "is_strict_rule")]
     pub serve_while_retraining_ms: Option<u64>,
+    /// The holders of identifiers that other requests erase, and that are or may be this person's.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub further_holders: Vec<FurtherSummary>,
 }
 
 fn strict_rule() -> Option<u64> {
@@ -136,7 +146,7 @@ pub struct Evidence {
         deserialize_with = "if_present"
     )]
     pub first_fence: Option<Included>,
-    /// Only formats 5 and 6 have this. `first_fence` is then present too, since the binary encoding
+    /// Formats 5 to 7 have this. `first_fence` is then present too, since the binary encoding
     /// knows fields only by their order.
     #[serde(
         default,
@@ -144,7 +154,7 @@ pub struct Evidence {
         deserialize_with = "if_present"
     )]
     pub supplement: Option<Supplement>,
-    /// The entry that dates the purge, if that had to wait for more than `holders`. Only format 6 has
+    /// The entry that dates the purge, if that had to wait for more than `holders`. Formats 6 and 7 have
     /// this, and `supplement` is then present too.
     #[serde(
         default,
@@ -152,6 +162,13 @@ pub struct Evidence {
         deserialize_with = "if_present"
     )]
     pub end_of_wait: Option<Included>,
+    /// Only format 7 has this. `end_of_wait` is then present too, even if the purge did not wait.
+    #[serde(
+        default,
+        skip_serializing_if = "Option::is_none",
+        deserialize_with = "if_present"
+    )]
+    pub further: Option<Further>,
 }
 
 /// The hub's signature covers the field, so one that is damaged cannot pass for absent.
@@ -223,6 +240,10 @@ impl SignedRemainder {
 
     fn statement(subject: Subject, as_of: LogIndex, left: &Remainder) -> Vec<u8> {
         let Subject { id, head, .. } = subject;
+        if let Some(further) = subject.further {
+            let rest = (subject.steps, subject.supplement, subject.end_of_wait);
+            return encode(&("tamsin remainder 5", id, as_of, left, head, rest, further));
+        }
         if let Some(end_of_wait) = subject.end_of_wait {
             let rest = (subject.steps, subject.supplement, end_of_wait);
             return encode(&("tamsin remainder 4", id, as_of, left, head, rest));
@@ -257,6 +278,7 @@ struct Subject<'a> {
     supplement: Option<&'a Supplement>,
     /// See [`Evidence::end_of_wait`].
     end_of_wait: Option<LogIndex>,
+    further: Option<&'a Further>,
 }
 
 /// Who vouches for the entry that a certificate shows as the completion.
@@ -436,12 +458,12 @@ impl Evidence {
         let departures = self
             .clearing
             .iter()
-            .chain(self.late_holders().map(|late| &late.clearing))
+            .chain(self.other_proofs().map(|late| &late.clearing))
             .flat_map(|clearing| &clearing.departures);
         let attestations = self
             .holders
             .iter()
-            .chain(self.late_holders().map(|late| &late.holder))
+            .chain(self.other_proofs().map(|late| &late.holder))
             .flat_map(|holder| holder.attestations().map(|it| (holder.site, it.head)));
         departures
             .map(|departure| (departure.site, departure.cosigned.head))
@@ -466,9 +488,13 @@ impl Evidence {
             .holders
             .iter()
             .chain(returned.iter().copied())
+            .chain(self.linked_in_time(purged_ms).map(|late| &late.holder))
             .filter(|holder| !holder.has_stored_nothing())
             .map(|holder| holder.site)
             .collect();
+        let linked = self.linked_in_time(purged_ms).map(|late| &late.clearing);
+        let clearings = self.clearing.iter().chain(linked);
+        let last_clearing = clearings.max_by_key(|clearing| clearing.version_place.log_index());
         let is_recovered = |request: &ErasureRequest| {
             request.restored || request.place.entry.header.epoch != completion.epoch
         };
@@ -498,7 +524,8 @@ impl Evidence {
             recovered: requests().any(is_recovered)
                 || !returned.is_empty()
                 || self.reported_times().is_some(),
-            first_clean_version: self.clearing.as_ref().map(|clearing| clearing.version),
+            first_clean_version: last_clearing.map(|clearing| clearing.version),
+            further_holders: self.further_holders().map(Into::into).collect(),
         }
     }
 }
@@ -530,7 +557,7 @@ struct Times {
     completed_ms: u64,
 }
 
-/// What one hospital did about one identifier of an addendum.
+/// What one hospital did about one identifier of an addendum, or of another request.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct LateHolder {
     /// The entry through which the hospital's contribution must be clean, at the least.
@@ -562,10 +589,12 @@ impl Content for Certificate {
         Self::FORMAT,
         FORMAT_WITH_SUPPLEMENT,
         FORMAT_WITH_END_OF_WAIT,
+        FORMAT_WITH_FURTHER_HOLDERS,
     ];
 
     fn format(&self) -> &'static str {
         match (&self.evidence.supplement, &self.evidence.end_of_wait) {
+            _ if self.evidence.further.is_some() => FORMAT_WITH_FURTHER_HOLDERS,
             (_, Some(_)) => FORMAT_WITH_END_OF_WAIT,
             (Some(_), None) => FORMAT_WITH_SUPPLEMENT,
             (None, None) => Self::FORMAT,

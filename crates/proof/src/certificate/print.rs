@@ -1,12 +1,13 @@
 //! A certificate as a page for the patient's file. It needs no other file, and runs no script.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 use tamsin_protocol::{HospitalName, ShardHead, SiteId};
 
 use super::explain::RECOVERED;
-use super::{Certificate, Holder};
+use super::{Certificate, FurtherSummary, Holding, Role};
+use crate::explanation::names;
 use crate::{Explanation, Signed};
 
 /// The text of the page's one `<style>` element, for a content security policy to name by its hash.
@@ -37,6 +38,15 @@ impl Signed<Certificate> {
             None => "Certificate of erasure",
             Some(_) => "Certificate of erasure: nobody held this identifier",
         };
+        let holdings = evidence.holdings();
+        let sure = holdings.iter().filter(|it| it.role != Role::PossibleMatch);
+        let holders = names(BTreeSet::from_iter(sure.map(|holding| holding.site)));
+        // The sentences above the table give the times of the holders that these leave out.
+        let is_late = |further: &FurtherSummary| {
+            (further.purged_at.as_ref()).is_none_or(|time| *time > summary.purged_at)
+        };
+        let has_late = !summary.addenda.is_empty() || summary.further_holders.iter().any(is_late);
+        let of_whom = has_late.then_some(", but for the later records named above");
         let page = html! {
             (DOCTYPE)
             html lang="en" {
@@ -61,6 +71,10 @@ impl Signed<Certificate> {
                             "The records of one hospital stay were deleted from the shared model's \
                              training data, and the model is now as if it had never seen them. It will \
                              not take them again under this patient, whose other stays are not affected. "
+                        } @else if summary.identifiers_remain || explanation.addenda_open {
+                            "Some of this patient's records may NOT be deleted yet, as explained below. \
+                             The others were deleted from the shared model's training data, and it \
+                             will not take them again. "
                         } @else {
                             "This patient's records were deleted from the shared model's training \
                              data at every hospital that held them, and the model is now as if it \
@@ -78,22 +92,22 @@ impl Signed<Certificate> {
                         dt { "Erasure" } dd { code { (summary.id) } }
                         dt { "Identifiers covered" } dd { (summary.identifiers) }
                         dt { "Request accepted" } dd { (moment(&summary.accepted_at)) }
-                        dt { "Out of all predictions" } dd { (moment(&summary.fenced_at)) }
+                        dt { "Out of all predictions" @if let Some(text) = of_whom { (text) } } dd { (moment(&summary.fenced_at)) }
                         @if not_found.is_none() {
-                            dt { "Records deleted" } dd { (moment(&summary.purged_at)) }
+                            dt { "Records deleted" @if let Some(text) = of_whom { (text) } } dd { (moment(&summary.purged_at)) }
                         }
                         dt { "Complete" } dd { (moment(&summary.completed_at)) }
                         dt { "Held by" @if summary.recovered { ", as far as is still known" } }
                         dd {
-                            @if summary.holders.is_empty() { "no hospital" }
-                            @else { (named(&summary.holders.join(", "))) }
+                            @if holders.is_empty() { "no hospital" }
+                            @else { (named(&holders.join(", "))) }
                         }
                     }
                     @if !notes.is_empty() {
                         h2 { "From the issuer's files, and not part of the proof" }
                         dl { @for (label, text) in notes { dt { (label) } dd { (text) } } }
                     }
-                    (checkpoints(&evidence.holders, hospitals))
+                    (checkpoints(&holdings, hospitals))
                     @for (heading, points) in explanation.sections() {
                         h2 { (heading) }
                         ul { @for point in points { li { (named(point)) } } }
@@ -111,9 +125,10 @@ impl Signed<Certificate> {
 }
 
 /// Nothing if no holder listed any.
-fn checkpoints(holders: &[Holder], hospitals: &Hospitals) -> Markup {
-    let mut retirements: Vec<_> = holders
+fn checkpoints(holdings: &[Holding], hospitals: &Hospitals) -> Markup {
+    let mut retirements: Vec<_> = holdings
         .iter()
+        .filter_map(|holding| holding.proof)
         .flat_map(|holder| {
             let retirements = holder.all_retirements().into_iter();
             retirements.map(|retirement| (holder.site, retirement))

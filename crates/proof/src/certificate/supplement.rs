@@ -88,7 +88,19 @@ impl Certificate {
                     .into(),
             ),
         };
-        addenda.chain(unsure).chain(rule).collect()
+        let further = self.summary.further_holders.iter();
+        let further = further.map(|further| further.sentence(&self.summary.purged_at));
+        let more = self
+            .evidence
+            .may_omit_holdings()
+            .then(|| match self.evidence.further {
+                Some(_) => "Other requests have erased more such charts.".into(),
+                None => "Its purge waited for records that this file cannot name, which further \
+                     hospitals may have held. A certificate fetched now names them."
+                    .into(),
+            });
+        let holders = further.chain(more).chain(addenda);
+        holders.chain(unsure).chain(rule).collect()
     }
 
     pub(super) fn explain_supplement(&self, checked: &mut Vec<String>, trusted: &mut Vec<String>) {
@@ -106,6 +118,17 @@ impl Certificate {
                 false => "Signed again, since the ledger had lost the first signature",
             };
             checked.push(format!("{occasion}: {work}"));
+        }
+        for late in evidence.further_holders().flat_map(|it| &it.proof) {
+            let work = late.holder.explain(true);
+            checked.push(format!("For another request: {work}"));
+        }
+        if evidence.further_holders().next().is_some() {
+            trusted.push(
+                "The hub signed which other requests concern this person, and which hospitals held \
+                 their identifiers. The certificates of those requests prove the latter."
+                    .into(),
+            );
         }
         for addendum in evidence.addenda() {
             let site = addendum.site;

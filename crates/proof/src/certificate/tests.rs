@@ -499,14 +499,14 @@ fn old_roster(site: SiteId) -> (Roster, Commitment) {
     (old, signed)
 }
 
-/// A strict expected failure for an open bug.
 #[test]
-#[should_panic(expected = "BUG")]
-fn a_hub_that_calls_a_holder_unreachable_cannot_drop_it() {
+fn a_hub_that_calls_a_holder_unreachable_gets_no_pass() {
     let (old, signed_once) = old_roster(SITES[2]);
+    let explanation = hide_holder(old, |_| Word::Silent(Some(signed_once))).unwrap();
+    let shortfall = explanation.shortfall().unwrap();
     assert!(
-        hide_holder(old, |_| Word::Silent(Some(signed_once))).is_err(),
-        "BUG: a certificate that lacks a holder verifies"
+        shortfall.starts_with("site-3 did not confirm"),
+        "{shortfall}"
     );
 }
 

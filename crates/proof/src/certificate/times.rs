@@ -58,9 +58,10 @@ impl Evidence {
     /// What a verifier must take on trust about a purge that waited.
     pub(super) fn explain_end_of_wait(&self) -> Option<String> {
         let ended = self.end_of_wait.as_ref()?.header.log_index;
-        Some(format!(
+        let has_waited = self.further.as_ref().is_none_or(|it| it.purge_waited);
+        has_waited.then(|| format!(
             "The hub signed that the purge had to wait until entry {ended}, since the patient might \
-             have had records besides those of the holders shown here."
+             have had records under other identifiers than those of this request."
         ))
     }
 

@@ -43,7 +43,7 @@ fn every_identifier_is_dated_by_the_end_of_the_wait_and_no_issuer_can_change_tha
         assert_eq!((&summary.purged_at, summary.recovered), (&ended_at, false));
         let text = judge(evidence.clone()).unwrap().to_string();
         assert!(text.contains("the purge had to wait until entry"), "{text}");
-        assert_eq!(format(evidence), "tamsin certificate 6");
+        assert_eq!(format(evidence), "tamsin certificate 7");
     }
 
     let honest = certified(&story, 1, &["site-1"]);

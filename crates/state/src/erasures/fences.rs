@@ -112,7 +112,7 @@ impl Erasures {
     }
 
     /// The place among [`Self::fences`] of the one that covers all the present holders, or will.
-    pub(crate) fn round(&self, pseudonym: Pseudonym) -> usize {
+    pub fn round(&self, pseudonym: Pseudonym) -> usize {
         let index = self.indexes.get(pseudonym);
         let current = index.and_then(|index| self.current_fence(index as usize));
         self.fences(pseudonym).count() - usize::from(current.is_some())

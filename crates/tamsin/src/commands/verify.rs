@@ -21,7 +21,7 @@ const FILES_AT_ONCE: usize = 1024;
 /// Says in plain words what each file proves and what it takes on trust. Exits with 0 only if each is
 /// a valid certificate, or a valid report of an audit that passed. Exits with 4 if all are valid, but
 /// a linked identifier is not erased yet, an addendum is open, a hospital could not say whom it had
-/// lost, or an audit passed only in part. A batch's file must have the certificate of each of its stays.
+/// lost or did not confirm whom it held, or an audit passed only in part. A batch's file must have the certificate of each of its stays.
 #[derive(clap::Args)]
 pub struct Args {
     /// The certificates or reports
@@ -30,13 +30,11 @@ pub struct Args {
     /// The federation's public keys: the trust.json that `tamsin init` wrote
     #[arg(long, value_name = "FILE")]
     trust: PathBuf,
-    /// Also fail if any hospital was silent, so that the hub had to speak for its roster; if the
+    /// Also fail if even a removed hospital was silent, so that the hub had to speak for its roster; if the
     /// ledger has lost part of the erasure's history; if the time of completion is only the issuer's
     /// word; or for anything that would exit with 4
-    // Off by default. It catches a hub that calls a holder unreachable, which looks the same as a
-    // hospital that is down; how often that matters was not measured. It is off because a true
-    // certificate must verify while a bystander is down. Turn it on for an audit or a dispute, with
-    // a certificate fetched while all hospitals run. See journal/decisions/certificates-and-the-roll-call.md.
+    // Off by default, because a hospital that has closed or a ledger that was lost would fail true
+    // certificates for good. Turn it on for a dispute. See journal/decisions/a-silent-hospital-is-no-pass.md.
     #[arg(long)]
     strict: bool,
     /// Print the result as JSON, a line for each file

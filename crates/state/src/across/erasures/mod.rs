@@ -2,6 +2,7 @@
 
 pub(crate) mod addenda;
 pub(crate) mod aliases;
+pub(crate) mod further_holders;
 pub(crate) mod last_steps;
 pub(crate) mod reports;
 pub(crate) mod trail;

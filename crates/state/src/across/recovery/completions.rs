@@ -337,7 +337,9 @@ impl State {
 
     /// A request of its own has erased further identifiers of this person. An earlier erasure that
     /// found nobody names their holders, or it would go on saying that the person was never held.
-    pub(crate) fn amend_those_not_found(&mut self, now: Moment, person: &[Pseudonym]) {
+    /// Any other that is purged names those that still have records.
+    pub(crate) fn amend_earlier(&mut self, now: Moment, person: &[Pseudonym]) {
+        self.amend_those_purged(now, person);
         for &member in person {
             let outcome = self
                 .erasures
@@ -364,7 +366,7 @@ impl State {
                     .links
                     .graph()
                     .walk(link.ends[0], |_, to| is_erased(to));
-                self.amend_those_not_found(now, &person.iter().copied().collect_vec());
+                self.amend_earlier(now, &person.iter().copied().collect_vec());
                 seen.extend(person);
             }
         }

@@ -44,8 +44,8 @@ pub enum Choice {
     Sample(usize),
     Erasure {
         id: Pseudonym,
-        /// Those of the person's identifiers that this site held.
-        held: BTreeSet<Pseudonym>,
+        /// Where this site had the person, or would have had them. Nothing if the certificate cannot tell.
+        identifiers: Option<BTreeSet<Pseudonym>>,
         retired: BTreeSet<Digest>,
     },
 }
@@ -55,9 +55,19 @@ impl Choice {
         let mut all = plan.shards();
         Ok(match *self {
             Self::All => (Scope::All, all),
-            Self::Erasure { id, ref held, .. } => {
-                let identifiers = held.iter().chain(held.is_empty().then_some(&id));
-                let shards = identifiers.flat_map(|&identifier| plan.shards_of(identifier));
+            Self::Erasure {
+                id,
+                identifiers: None,
+                ..
+            } => (Scope::Erasure(id), all),
+            Self::Erasure {
+                id,
+                identifiers: Some(ref identifiers),
+                ..
+            } => {
+                let shards = identifiers
+                    .iter()
+                    .flat_map(|&identifier| plan.shards_of(identifier));
                 (
                     Scope::Erasure(id),
                     Vec::from_iter(BTreeSet::from_iter(shards)),

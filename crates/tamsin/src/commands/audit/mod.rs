@@ -5,7 +5,8 @@ mod deadline;
 mod retraining;
 mod survey;
 
-use std::fs;
+use std::fs::{self, File};
+use std::io::{self, Write};
 use std::num::NonZeroUsize;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -44,7 +45,7 @@ pub struct Args {
     /// Retrain only this many shards, drawn at random
     #[arg(long, value_name = "SHARDS", conflicts_with = "certificate")]
     sample: Option<NonZeroUsize>,
-    /// Retrain only the shard of this certificate's patient, and look for the checkpoints that it
+    /// Retrain only the shards of this certificate's patient, and look for the checkpoints that it
     /// says were deleted
     #[arg(long, value_name = "FILE")]
     certificate: Option<PathBuf>,
@@ -99,8 +100,7 @@ pub async fn run(args: Args) -> Result<()> {
         .context("the audit's own report is not valid")?;
 
     let file = args.report.map_or_else(|| new_report_file(&config), Ok)?;
-    fs::write(&file, report.to_json())
-        .with_context(|| format!("cannot write {}", file.display()))?;
+    save(&file, &report.to_json()).with_context(|| format!("cannot write {}", file.display()))?;
     if args.json {
         let is_verdict = !explanation.favourable || explanation.shortfall().is_none();
         let passed = is_verdict.then_some(explanation.favourable);
@@ -158,24 +158,44 @@ fn of_certificate(file: &Path, config: &SiteConfig) -> Result<Choice> {
     let certificate = Signed::<Certificate>::parse(&fs::read(file)?)?;
     certificate.verify(&config.trust)?;
     let evidence = certificate.content.evidence;
-    let own = evidence
-        .holders
-        .iter()
-        .filter(|holder| holder.site == config.id);
-    let retired = own
-        .clone()
+    let mut own = evidence.holdings();
+    own.retain(|holding| holding.site == config.id);
+    let identifiers = match own.is_empty() {
+        // It should have none of them, so any of their shards could show otherwise.
+        true => evidence.named_identifiers(),
+        false => own.iter().map(|holding| holding.identifier).collect(),
+    };
+    let retired = (own.iter().filter_map(|holding| holding.proof))
         .flat_map(|holder| holder.all_retirements())
         .flat_map(|retirement| retirement.retired);
     Ok(Choice::Erasure {
         id: evidence.id,
-        held: own.map(|holder| holder.identifier).collect(),
+        identifiers: (!evidence.may_omit_holdings()).then_some(identifiers),
         retired: retired.map(|head| head.checkpoint).collect(),
     })
 }
 
+/// A report can take days to make again, so it is on the disk before the command says where it is.
+fn save(path: &Path, report: &str) -> io::Result<()> {
+    let mut file = File::create(path)?;
+    file.write_all(report.as_bytes())?;
+    // A pipe or a terminal cannot be synced.
+    if !file.metadata()?.is_file() {
+        return Ok(());
+    }
+    file.sync_all()?;
+    sync_name(path)
+}
+
+fn sync_name(path: &Path) -> io::Result<()> {
+    let path = fs::canonicalize(path)?;
+    File::open(path.parent().unwrap_or(&path))?.sync_all()
+}
+
 fn new_report_file(config: &SiteConfig) -> Result<PathBuf> {
     let folder = config.data_dir.join("audits");
-    fs::create_dir_all(&folder).with_context(|| {
+    let made = fs::create_dir_all(&folder).and_then(|()| sync_name(&folder));
+    made.with_context(|| {
         format!(
             "cannot make {}; name a file with --report",
             folder.display()
