@@ -13,7 +13,7 @@ use tamsin_protocol::{Contribution, Digest, Pseudonym, ShardHead, ShardId, SiteI
 use tamsin_records::{Row, Stay};
 use tamsin_store::{Chart, Disk, Folders, Frame, Secret, SystemDisk};
 
-use crate::checkpoint::file::{encode, label_in, state_in};
+use crate::checkpoint::file::{encode, is_whole, label_in, state_in};
 use crate::checkpoint::label::{Label, Patients};
 use crate::checkpoint::{digest_of, noise_seed};
 use crate::error::Error;
@@ -74,12 +74,9 @@ impl FileContent {
         let Some(label) = label_in(&secret, file) else {
             return Self::Other;
         };
-        let (labels, state) = (encode(&secret, &[], &label), state_in(file));
-        if file == labels {
+        if file == encode(&secret, &[], &label) {
             Self::Label
-        } else if file == encode(&secret, state, &label)
-            && digest_of(&secret, state) == label.head.checkpoint
-        {
+        } else if is_whole(&secret, file, &label) {
             Self::Checkpoint
         } else {
             Self::Remains

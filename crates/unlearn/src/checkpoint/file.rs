@@ -15,6 +15,7 @@ use std::path::Path;
 use tamsin_protocol::Digest;
 use tamsin_store::{Disk, Error, Secret, salvage};
 
+use super::digest_of;
 use super::label::Label;
 use crate::training_plan::Ancestry;
 
@@ -87,6 +88,12 @@ fn decode_label(secret: &Secret, checked: &[u8]) -> Option<Label> {
         label.without_stays = postcard::from_bytes(rest).ok()?;
     }
     Some(label)
+}
+
+/// Whether `file` is byte for byte that of the checkpoint which `label` names.
+pub(crate) fn is_whole(secret: &Secret, file: &[u8], label: &Label) -> bool {
+    let state = state_in(file);
+    digest_of(secret, state) == label.head.checkpoint && file == encode(secret, state, label)
 }
 
 /// The learner's state in a checkpoint's file, or the whole file if it is too torn to tell.

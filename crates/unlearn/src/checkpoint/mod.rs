@@ -40,7 +40,7 @@ pub(crate) struct Checkpoint {
 pub(crate) enum Body {
     Memory(Arc<Vec<u8>>),
     Disk(Arc<FileHandle>),
-    /// The disk had no room for it, and a later checkpoint has taken its place in memory.
+    /// Its file was damaged. Or the disk had no room for it, and a later checkpoint has taken its place in memory.
     Dropped,
 }
 

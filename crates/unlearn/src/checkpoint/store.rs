@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use tamsin_protocol::{Digest, Layout, Pseudonym, ShardHead};
-use tamsin_store::{Disk, Error, Index, Secret};
+use tamsin_store::{Disk, Error, Index, Secret, salvage};
 use tamsin_tables::{Scratch, Set};
 
 use super::file;
@@ -83,6 +83,8 @@ pub(crate) struct Recovered {
     by_name: BTreeMap<Digest, Arc<FileHandle>>,
     /// By the root of their chain, their slices and their serial number: their names and rows.
     by_place: BTreeMap<(Digest, u32, u64), (Digest, u64)>,
+    /// The labels of those whose files are torn or damaged, and so are trash already.
+    damaged: BTreeMap<Digest, Arc<Label>>,
     /// The layouts that they were trained under.
     pub layouts: Vec<Layout>,
     /// The patients in the store who have a [reprieve](tamsin_protocol::Reprieve).
@@ -94,6 +96,17 @@ impl Recovered {
     pub fn drop_tainted(&mut self, erased: &BTreeSet<Pseudonym>) {
         self.by_name
             .retain(|_, stored| !stored.file.is_tainted(erased));
+        self.damaged.retain(|_, label| !label.is_tainted(erased));
+    }
+
+    /// What is left of a checkpoint whose file was damaged. It keeps the later ones of its chain in service
+    /// while it is trained again.
+    pub fn claim_damaged(&mut self, ancestry: Ancestry) -> Option<Checkpoint> {
+        Some(Checkpoint {
+            ancestry,
+            label: self.damaged.remove(&ancestry.name)?,
+            body: Body::Dropped,
+        })
     }
 
     pub fn claim(&mut self, ancestry: Ancestry) -> Option<Checkpoint> {
@@ -222,13 +235,23 @@ impl CheckpointStore {
             if parsed.digest != label.head.checkpoint {
                 continue;
             }
+            if !recovered.layouts.contains(&label.layout) {
+                recovered.layouts.push(label.layout);
+            }
+            // Files are never synced, and most are read again only by an audit, which would blame the site.
+            let bytes = salvage::read(&*checkpoint_store.disk, &stored.file.path, 0..length_bytes)?;
+            if !bytes.is_some_and(|it| file::is_whole(&checkpoint_store.secret, &it, &label)) {
+                tracing::warn!(
+                    file = file_name,
+                    "a checkpoint is damaged, and will be trained again"
+                );
+                recovered.damaged.insert(parsed.name, label);
+                continue;
+            }
             recovered.by_name.insert(parsed.name, stored);
             if let Some((origin, rows)) = parsed.descent {
                 let place = (origin, label.head.slices, parsed.serial);
                 recovered.by_place.insert(place, (parsed.name, rows));
-            }
-            if !recovered.layouts.contains(&label.layout) {
-                recovered.layouts.push(label.layout);
             }
         }
         Ok((checkpoint_store, recovered))

@@ -336,3 +336,32 @@ fn rot_in_one_note_of_what_was_retired_costs_no_other() {
     site.settle();
     assert_eq!(site.purges[&second], purge);
 }
+
+#[test]
+fn a_start_replaces_any_checkpoint_that_a_power_cut_has_torn() {
+    const FOLDER: &str = "/data/checkpoints";
+    let tears: [fn(&mut Vec<u8>); 3] = [
+        |bytes| bytes.truncate(bytes.len() / 2 + 1),
+        |bytes| *bytes.last_mut().unwrap() ^= 1,
+        |bytes| {
+            let middle = bytes.len() / 2;
+            bytes[middle] ^= 1;
+        },
+    ];
+    let contents = |disk: &MemoryDisk| {
+        let files = disk.paths(FOLDER).into_iter();
+        let mut files = Vec::from_iter(files.map(|path| disk.read_all(&path).unwrap()));
+        files.sort();
+        files
+    };
+    let setup = Setup::replayed(1, 3);
+    let sound = Rig::holding(&setup, 0..20).disk.after_kill();
+    assert_eq!(sound.paths(FOLDER).len(), 3);
+    for (path, tear) in (sound.paths(FOLDER).iter()).flat_map(|it| tears.map(|tear| (it, tear))) {
+        let disk = sound.after_kill();
+        disk.tamper(path, tear);
+        let rig = Rig::on(&setup, disk, &[]);
+        assert_eq!(rig.settle(), setup.twin_of(0..20));
+        assert!(contents(&rig.disk) == contents(&sound), "{path:?}");
+    }
+}

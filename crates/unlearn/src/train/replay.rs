@@ -63,13 +63,15 @@ impl Replay {
             let mut ancestry = origin;
             let claim = |content: &Content| {
                 ancestry = ancestry.then(content);
-                recovered.claim(ancestry)
+                (recovered.claim(ancestry)).or_else(|| recovered.claim_damaged(ancestry))
             };
             let mut slots = Vec::from_iter(plan.contents(&index, shard).iter().map_while(claim));
-            // Those that loads have outdated serve until a run overwrites them, as they did before.
-            let current = slots.len() as u32;
+            let is_damaged = |slot: &Checkpoint| matches!(slot.body, Body::Dropped);
+            while slots.pop_if(|slot| is_damaged(slot)).is_some() {}
+            // Those that follow a damaged one, or that loads have outdated, serve until a run overwrites them.
+            let current = slots.iter().position(is_damaged).unwrap_or(slots.len()) as u32;
             let last = recovered.newest(origin, plan.layout.slices);
-            let later = current + 1..=plan.layout.slices;
+            let later = slots.len() as u32 + 1..=plan.layout.slices;
             slots.extend(later.map_while(|it| recovered.claim_outdated(origin, it, &index)));
             let has_gap = slots.len() < plan.layout.slices as usize;
             let last = last.filter(|_| has_gap && plan.spec.serve_while_retraining_ms() > 0);
