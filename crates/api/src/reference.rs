@@ -8,12 +8,24 @@ use crate::problem::{Refusal, Result};
 
 /// An id of this length is refused wherever it stands in a reference.
 const TELLING_ID_BYTES: usize = 6;
-/// One of this length is refused unless it is only a part of a longer number. A shorter id is in many
-/// an innocent reference, such as 42 or 2027 in `DSR-2027-42`.
+/// One of this length is refused unless it is only a part of a longer number.
 const SHORT_ID_BYTES: usize = 5;
+/// So is a number down to this length, in a request for a few patients. A longer list is likely to have such an
+/// id by chance, as 2027 in `DSR-2027-42`, and one or two digits are in nearly any reference.
+const SHORTEST_ID_BYTES: usize = 3;
+const FEW_IDS: usize = 10;
 
 /// The reference without the spaces around it.
 pub fn check(reference: &str, ids: &[PatientId]) -> Result<String> {
+    check_against(reference, ids, ids.len() <= FEW_IDS)
+}
+
+/// The same for one id of a registry's list.
+pub fn check_in_long_list(reference: &str, id: &PatientId) -> Result<String> {
+    check_against(reference, std::slice::from_ref(id), false)
+}
+
+fn check_against(reference: &str, ids: &[PatientId], are_few: bool) -> Result<String> {
     let refuse = |rule: &str| Err(Refusal::Invalid(format!("the reference must {rule}")));
     let reference = reference.trim();
     if !(1..=REFERENCE_CHARS_MAX).contains(&reference.chars().count()) {
@@ -35,11 +47,16 @@ pub fn check(reference: &str, ids: &[PatientId]) -> Result<String> {
             TELLING_ID_BYTES.. if is_only_in_dates(&lowercase, &value) => false,
             TELLING_ID_BYTES.. => lowercase.contains(&value),
             SHORT_ID_BYTES => lowercase.match_indices(&value).any(stands_out),
+            SHORTEST_ID_BYTES.. if are_few && value.contains(is_digit) => {
+                lowercase.match_indices(&value).any(stands_out)
+            }
             _ => lowercase == value,
         }
     };
     if ids.iter().any(is_quoted) {
-        return refuse("not hold a patient's id, because it is kept for good");
+        return refuse(
+            "not hold a patient's id, because it is kept for good; if that is only by chance, write the case's number in another way",
+        );
     }
     Ok(reference.into())
 }
@@ -61,6 +78,16 @@ fn is_only_in_dates(reference: &str, id: &str) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_short_id_is_refused_unless_the_list_is_long_enough_to_have_it_by_chance() {
+        let ids = Vec::from_iter((4711..4731).filter_map(|id| PatientId::new(id.to_string())));
+        for quoting in ["MRN 4711", "mrn4711", "DSR-42 (4711)"] {
+            assert!(check(quoting, &ids[..1]).is_err(), "{quoting}");
+        }
+        assert!(check("DSR-04711", &ids[..1]).is_ok());
+        assert!(check("DSR-4711", &ids).is_ok());
+    }
 
     #[test]
     fn a_part_of_a_date_is_no_quoted_id() {

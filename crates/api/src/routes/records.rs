@@ -361,7 +361,10 @@ pub async fn name_known(
     Who(caller): Who,
     Object(known, _room): Object<KnownPatients>,
 ) -> Result<Json<Explained>> {
-    let held = app.site.explain(check_ids(known.patient_ids)?).await? as u64;
+    let ids = check_ids(known.patient_ids)?;
+    // The reply shows whether these patients are held, and they may return to the model.
+    look_up(&app, &caller.name, &ids, "known patients").await?;
+    let held = app.site.explain(ids).await? as u64;
     let mut left_out = 0;
     if known.leave_out_others {
         let others = app.site.unexplained().await?;
