@@ -109,8 +109,46 @@ def test_approving_a_list_that_matches_nobody_says_so(net: Federation, tmp_path:
     client(net).erase(STRANGERS[:1])
     draft = net.call("site-1", "/v1/erasures", json=request).json()["draft"]
     (tmp_path / "token").write_text(token_of(net, "bob"))
-    _, said = command("drafts", "approve", net.folder / "site-1", draft, "--token-file", tmp_path / "token")
-    assert "8 of 8 NOT FOUND" in said
+    code, said = command("drafts", "approve", net.folder / "site-1", draft, "--token-file", tmp_path / "token")
+    assert (code, "8 of 8 NOT FOUND" in said, "erases nobody's records" in said) == (4, True, True), said
+
+
+@pytest.mark.parametrize("is_cancelled", [True, False])
+def test_a_list_whose_patients_were_loaded_while_it_waited_has_the_reach_of_its_erasures(
+    net: Federation, is_cancelled: bool
+) -> None:
+    request = {"patient_ids": STRANGERS[:40], "draft_only": True, "with_reach": True}
+    bob = client(net, token_of(net, "bob"))
+    problem = eventually(lambda: (it := net.call("site-1", "/v1/erasures", json=request).json()).get("draft") and it)
+    load(net, "site-2", STRANGERS[:40])
+    if is_cancelled:
+        bob.cancel_draft(problem["draft"])
+        problem = net.call("site-1", "/v1/erasures", json=request).json()
+    bob.approve_draft(problem["draft"])
+    reach = net.persist("site-1", f"/v1/erasure-lists/{problem['list']}")["reach"]
+    assert (reach["held"], reach.get("trouble"), [share["erased"] for share in reach["shares"]]) == (40, None, [40])
+
+
+@pytest.mark.parametrize("sound_newcomers", [0, 30])
+def test_misspelt_ids_among_sound_ones_are_trouble_every_night_until_they_are_mended(
+    net: Federation, sound_newcomers: int
+) -> None:
+    registry, sound = client(net).registry(NAME), PATIENTS[: 2 + sound_newcomers]
+    registry.send(PATIENTS[:2], first=True)
+    for _ in range(2):
+        with pytest.raises(tamsin.ListUnmatched, match="at least 60 ids .* lost their leading zeros"):
+            registry.send([*sound, *(id.lstrip("0") for id in PATIENTS[100:160])])
+    assert "leading zeros" in trouble(net)
+    assert registry.send([*sound, *PATIENTS[100:160]]).reach.held == 60
+    assert not trouble(net)
+
+
+def test_a_mended_list_is_no_wrong_file_but_one_that_drops_real_patients_still_is(net: Federation) -> None:
+    registry = client(net).registry(NAME)
+    with pytest.raises(tamsin.ListUnmatched):
+        registry.send([*PATIENTS[:30], *(id.lstrip("0") for id in PATIENTS[100:160])], first=True)
+    assert registry.send(PATIENTS[100:160], dry_run=True).needs_replace
+    assert not registry.send([*PATIENTS[:30], *PATIENTS[100:160]], dry_run=True).needs_replace
 
 
 def test_a_missing_heading_is_named_as_the_cause(federation: Make) -> None:
@@ -211,11 +249,12 @@ def test_the_console_says_that_a_list_matches_nobody(net: Federation, page: Page
     expect(region(page, "This list matches nobody")).to_contain_text("lost their leading zeros")
     shoot(page, "registry-unmatched")
     press(page, "button", "Erase 8 ids that nobody holds")
-    expect(region(page, "This list matches nobody")).to_contain_text("Mend the list")
-    expect(region(page, "Registries")).to_contain_text("Trouble")
-    expect(region(page, "The list was taken")).to_have_count(0)
-    shoot(page, "registry-unmatched-result")
+    expect(page.get_by_text("the list was not taken")).to_be_visible()
+    assert client(net).registries() == []
 
+    with pytest.raises(tamsin.ListUnmatched):
+        client(net).registry(NAME).send(spoilt, first=True)
+    expect(region(page, "Registries")).to_contain_text("Trouble")
     review_registry(page, spoilt)
     page.get_by_label("I have checked the ids").check()
     press(page, "button", "Take the list")

@@ -37,6 +37,29 @@ pub fn cause_of(app: &App, status: &ErasureStatus) -> Option<Request> {
     (!may_be_repeat).then_some(first)
 }
 
+/// The reference under which this site took the patient's first request, if this erasure came later, as
+/// when another hospital has approved a draft that the request left.
+pub fn case_followed(app: &App, status: &ErasureStatus) -> Option<String> {
+    let mut requests = app.office.requests(status.follows?).into_iter();
+    requests.next()?.reference
+}
+
+/// Adds to the `statuses` of what approving the link's draft `id` asked for those of its other identifiers.
+pub async fn with_the_rest_of_draft(
+    app: &App,
+    id: &str,
+    mut statuses: Vec<ErasureStatus>,
+) -> Result<Vec<ErasureStatus>, tamsin_site::Error> {
+    let approved = app.office.approved_links(id).unwrap_or_default();
+    let known = BTreeSet::from_iter(statuses.iter().map(|status| status.pseudonym));
+    let rest = approved.all().iter().filter(|id| !known.contains(id));
+    let rest = rest.copied().collect_vec();
+    if !rest.is_empty() {
+        statuses.extend(app.site.lookup(rest).await?.into_iter().flatten());
+    }
+    Ok(statuses)
+}
+
 /// The erasures of all the identifiers of some erased persons.
 pub struct ErasedPersons {
     others: HashMap<Pseudonym, Vec<Pseudonym>>,

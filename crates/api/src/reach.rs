@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeSet, HashSet};
 
-use tamsin_client::shapes::{IDS_MAX, ListReach};
+use tamsin_client::shapes::{IDS_MAX, ListReach, Registry};
 use tamsin_lists::respelling::respellings;
-use tamsin_office::{Action, Clues, Event, Reach};
+use tamsin_office::{Action, Clues, Event, List, Mismatch, Reach};
 use tamsin_protocol::{Answer, Preview, Pseudonym, Query, SiteId};
 use tamsin_records::PatientId;
 
@@ -17,7 +17,7 @@ pub const SAMPLE_IDS: usize = 1_000;
 const SYSTEMS_TRIED_MAX: usize = 16;
 
 /// Each person may have 64 identifiers, so this bounds the memory that a count takes.
-const PERSONS_AT_ONCE: usize = 10_000;
+pub const PERSONS_AT_ONCE: usize = 10_000;
 
 /// Counts a list, a part at a time.
 #[derive(Default)]
@@ -104,17 +104,54 @@ pub async fn labels(app: &App) -> Result<impl Fn(SiteId) -> String + use<>> {
 pub async fn shown(app: &App, who: &str, reach: &Reach, ids: &[PatientId]) -> Result<ListReach> {
     let mut shown = reach.shown(app.site.config().id, labels(app).await?);
     if reach.is_unmatched() {
-        let sample = &ids[..ids.len().min(SAMPLE_IDS)];
-        shown.trouble = Some(reach.trouble(&clues(app, who, sample).await?));
+        let mut matches = respell(app, &ids[..ids.len().min(SAMPLE_IDS)]).await?;
+        matches.retain(|each| each.person.was_held);
+        shown.trouble = Some(reach.trouble(&clues(app, who, &matches)));
     }
     Ok(shown)
 }
 
-async fn clues(app: &App, who: &str, sample: &[PatientId]) -> Result<Clues> {
-    let mut clues = Clues::new();
+/// Whom the `list` of the draft `id` finds now, with the trouble that its sender was shown.
+pub async fn of_draft(app: &App, id: &str, list: &List) -> Result<ListReach> {
+    let asked = list.patients.asked();
+    let reach = of(app, asked, &app.site.preview(asked).await?.0).await?;
+    let mut shown = reach.shown(app.site.config().id, labels(app).await?);
+    let sent = app.office.reach_of(list).unwrap_or_default();
+    // Patients may have been loaded since it matched nobody.
+    let still_stands = reach.is_unmatched() || sent.held + sent.known > 0;
+    // A registry's draft may have only some of its list, of which the rest may well match.
+    let is_part =
+        |it: &Registry| it.drafts.iter().any(|own| own == id) && it.listed > asked.len() as u64;
+    if sent.trouble.is_some() && still_stands {
+        (shown.trouble, shown.is_partly_unmatched) = (sent.trouble, sent.is_partly_unmatched);
+    } else if reach.is_unmatched() && !app.office.registries().iter().any(is_part) {
+        shown.trouble = Some(reach.trouble(&Clues::new()));
+    }
+    Ok(shown)
+}
+
+/// The same for a list that is being approved, if its sender had it counted. That may be days ago.
+pub async fn counted_again(app: &App, id: &str, list: &List) -> Result<Option<ListReach>> {
+    match app.office.reach_of(list) {
+        Some(_) => of_draft(app, id, list).await.map(Some),
+        None => Ok(None),
+    }
+}
+
+/// Another spelling of an id of a list, and whom that finds.
+pub struct Respelling {
+    /// The place of the id among those that were tried.
+    pub place: usize,
+    pub mismatch: Mismatch,
+    pub pseudonym: Pseudonym,
+    pub person: Preview,
+}
+
+/// Every other spelling of each id of the `sample`.
+pub async fn respell(app: &App, sample: &[PatientId]) -> Result<Vec<Respelling>> {
     // What one id matches under another spelling may well be a stranger.
     if sample.len() < 2 {
-        return Ok(clues);
+        return Ok(Vec::new());
     }
     // So may the same number at another hospital.
     let systems = app.site.known_systems();
@@ -133,22 +170,38 @@ async fn clues(app: &App, who: &str, sample: &[PatientId]) -> Result<Clues> {
             .filter(is_common),
     );
     let common = Vec::from_iter(common.into_iter().take(SYSTEMS_TRIED_MAX));
-    let tried = sample.iter().flat_map(|id| respellings(id, &common));
-    let possible = tried.filter(|(_, id)| systems.objection(id).is_none());
-    let (mismatches, ids): (Vec<_>, Vec<_>) = possible.unzip();
-    let pseudonyms = app.site.identify_for_lookup(&ids).await?;
-    let (persons, _) = app.site.preview(&pseudonyms).await?;
-    let mut found = Vec::new();
-    for ((mismatch, id), person) in mismatches.into_iter().zip(pseudonyms).zip(persons) {
-        if person.was_held {
-            *clues.entry(mismatch).or_default() += 1;
-            found.push(id);
+    let (mut sources, mut ids) = (Vec::new(), Vec::new());
+    for (place, id) in sample.iter().enumerate() {
+        for (mismatch, other) in respellings(id, &common) {
+            if systems.objection(&other).is_none() {
+                sources.push((place, mismatch));
+                ids.push(other);
+            }
         }
     }
-    if !found.is_empty() {
+    let pseudonyms = app.site.identify_for_lookup(&ids).await?;
+    let (persons, _) = app.site.preview(&pseudonyms).await?;
+    let tried = sources.into_iter().zip(pseudonyms).zip(persons);
+    let respelling = |(((place, mismatch), pseudonym), person)| Respelling {
+        place,
+        mismatch,
+        pseudonym,
+        person,
+    };
+    Ok(tried.map(respelling).collect())
+}
+
+/// Counts these `matches`. They tell `who` that somebody is held, so the audit trail notes them.
+pub fn clues(app: &App, who: &str, matches: &[Respelling]) -> Clues {
+    let mut clues = Clues::new();
+    for each in matches {
+        *clues.entry(each.mismatch.clone()).or_default() += 1;
+    }
+    if !matches.is_empty() {
+        let found = matches.iter().map(|each| each.pseudonym).collect();
         let event = Event::new(Action::LookedUp, who).about(found);
         app.office
             .note(event.detail("other spellings of a list that matched nobody"));
     }
-    Ok(clues)
+    clues
 }

@@ -136,8 +136,11 @@ impl Chronicle {
             (Action::ErasureRequested | Action::DraftApproved, Some(reference)) => {
                 let case = case_name(reference);
                 let patients = Patients::of(event);
-                let mut asked =
-                    Vec::from_iter(patients.asked().iter().copied().zip(self.asked_in_cases..));
+                let named = match is_approval_of_links(event) {
+                    true => patients.all(),
+                    false => patients.asked(),
+                };
+                let mut asked = Vec::from_iter(named.iter().copied().zip(self.asked_in_cases..));
                 self.asked_in_cases += asked.len() as u64;
                 // The scratch files are in this order.
                 asked.sort_unstable();
@@ -192,6 +195,12 @@ impl Chronicle {
             ..Event::anonymous(Action::Gap).detail(&detail)
         })
     }
+}
+
+/// Nobody has named any identifier of a link's draft, and its approver has decided about each alike.
+fn is_approval_of_links(event: &Event) -> bool {
+    let mut draft = event.draft.iter();
+    event.action == Action::DraftApproved && draft.any(|id| id.starts_with("link-"))
 }
 
 fn case_name(reference: &str) -> Name {

@@ -41,8 +41,9 @@ pub enum Error {
     OwnDates,
     /// A batch has a stay that is not due any more.
     #[error(
-        "nothing was erased, and this draft is withdrawn: the limit on age or a date of admission has \
-         changed, or records are missing. Any stays that are still due get a new batch"
+        "nothing was erased, and this draft is withdrawn: the limit on age was suspended, lifted or changed, \
+         one of its patients was erased, a date of admission has changed, or records are missing. While a \
+         limit is in force, any stays that are still due get a new batch"
     )]
     NotDue,
     /// There is no room for another draft.

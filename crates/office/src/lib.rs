@@ -49,7 +49,7 @@ pub use footprint::{Footprint, Weight};
 pub use letter::{Letter, LetterFacts};
 pub use owner::Owner;
 pub use patients::Patients;
-pub use reach::{Clues, Mismatch, Reach};
+pub use reach::{Clues, Mismatch, Reach, trouble_of_part};
 use register::Register;
 pub use register::{List, ListStage};
 pub use registries::registry_event;
@@ -404,8 +404,14 @@ impl Office {
     }
 
     /// Approves a list for these `patients`, whom the approver was shown. Approving it again changes
-    /// nothing.
-    pub fn approve_list(&self, id: &str, who: &str, patients: Patients) -> Result<(), Error> {
+    /// nothing. `reach` is whom it finds now, if it was counted again.
+    pub fn approve_list(
+        &self,
+        id: &str,
+        who: &str,
+        patients: Patients,
+        reach: Option<ListReach>,
+    ) -> Result<(), Error> {
         let mut register = lock(&self.register);
         let list = register.lists.get(id).ok_or(Error::UnknownDraft)?;
         match list.stage {
@@ -414,7 +420,8 @@ impl Office {
             ListStage::Spent => return Err(Error::Spent),
             ListStage::Waiting if list.request.requested_by == who => return Err(Error::OwnDraft),
             ListStage::Waiting => {
-                let event = patients.in_event(decision(Action::DraftApproved, who, id, list));
+                let mut event = patients.in_event(decision(Action::DraftApproved, who, id, list));
+                event.reach = reach.map(Box::new);
                 self.append(&mut register, event, Urgency::Awaited);
             }
             ListStage::Approved | ListStage::Submitted => {}

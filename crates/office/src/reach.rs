@@ -63,6 +63,22 @@ impl Mismatch {
     }
 }
 
+/// What to say of a list that matches somebody, if `clues` show that others of its ids are misspelt.
+/// One match under another spelling may well be a stranger.
+pub fn trouble_of_part(clues: &Clues) -> Option<String> {
+    let (mismatch, found) = likeliest(clues).filter(|&(_, found)| found > 1)?;
+    Some(format!(
+        "at least {found} ids of the list match nobody as they are written, but match patients who are \
+         NOT erased once they are put right. The likely cause is that some of {}",
+        mismatch.cause()
+    ))
+}
+
+fn likeliest(clues: &Clues) -> Option<(&Mismatch, usize)> {
+    let clues = clues.iter().map(|(mismatch, &found)| (mismatch, found));
+    clues.min_by_key(|&(_, found)| Reverse(found))
+}
+
 impl Reach {
     /// Counts one of the list's new ids, and says whether erasing it would remove a patient.
     pub fn add_id(&mut self, person: &Preview) -> bool {
@@ -89,15 +105,19 @@ impl Reach {
         self.has_earlier_match = true;
     }
 
+    /// Whether any of the list's new ids is or was held.
+    pub fn has_new_match(&self) -> bool {
+        self.held + self.known > 0
+    }
+
     /// Whether no id that has been counted is or was held.
     pub fn is_unmatched(&self) -> bool {
-        self.held + self.known == 0 && !self.has_earlier_match
+        !self.has_new_match() && !self.has_earlier_match
     }
 
     /// What to say of a list that [is unmatched](Self::is_unmatched).
     pub fn trouble(&self, clues: &Clues) -> String {
-        let likeliest = clues.iter().min_by_key(|&(_, &found)| Reverse(found));
-        let cause = match likeliest {
+        let cause = match likeliest(clues) {
             Some((mismatch, _)) => format!("The likely cause is that {}", mismatch.cause()),
             None if !self.uncounted.is_empty() => {
                 "The likely cause is a hospital whose patients are not known just now".into()
@@ -182,6 +202,7 @@ impl Reach {
             other_percent_max: percents.max().unwrap_or_default(),
             is_large: !self.large_percents().is_empty(),
             trouble: None,
+            is_partly_unmatched: false,
         }
     }
 }

@@ -224,7 +224,9 @@ impl Register {
         } else {
             self.uncounted.extend(self.new_among(&event.pseudonyms));
         }
+        // Nobody has named any of its identifiers, and the approver has decided about each alike.
         let number = self.taken.add(request, &Patients::of(event));
+        self.taken.name_all(number);
         if let Some(id) = &event.draft
             && self.approval_of_links(id).is_none()
         {

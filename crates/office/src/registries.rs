@@ -35,8 +35,10 @@ struct Followed {
     drafted: BTreeMap<String, Vec<Pseudonym>>,
     /// Those of these drafts that wait because their list would erase much of a hospital, each with that reason.
     doubted: BTreeMap<String, String>,
-    /// What to say if the last list matched nobody.
-    unmatched: Option<String>,
+    /// What to say if the last list, or a part of it, matched nobody; and some of the ids that showed it.
+    unmatched: Option<(String, HashSet<Pseudonym>)>,
+    /// Whether that was said of the very last list. An interrupted one leaves an earlier list's trouble standing.
+    is_judged_unmatched: bool,
     /// The departures that drafts have ended, which wait again if those are cancelled.
     returned: HashMap<Pseudonym, Timestamp>,
     received_at: Timestamp,
@@ -61,11 +63,19 @@ impl Registries {
                 let registry = self.named_in(event);
                 (registry.received_at, registry.state) = (event.at, ListState::Interrupted);
                 registry.sent_by = event.who.clone().unwrap_or_default();
-                registry.unmatched = None;
+                registry.is_judged_unmatched = false;
             }
-            Action::RegistryListUnmatched => self.named_in(event).unmatched = event.detail.clone(),
+            Action::RegistryListUnmatched => {
+                let registry = self.named_in(event);
+                let suspects = patients.iter().copied().collect();
+                registry.unmatched = event.detail.clone().zip(Some(suspects));
+                registry.is_judged_unmatched = true;
+            }
             Action::RegistryListTaken => {
                 let registry = self.named_in(event);
+                registry
+                    .unmatched
+                    .take_if(|_| !registry.is_judged_unmatched);
                 (registry.state, registry.is_changing) = (ListState::Taken, false);
             }
             Action::RegistryJoined => {
@@ -119,6 +129,7 @@ impl Registries {
             drafted: BTreeMap::new(),
             doubted: BTreeMap::new(),
             unmatched: None,
+            is_judged_unmatched: false,
             returned: HashMap::new(),
             received_at: event.at,
             sent_by: String::new(),
@@ -237,6 +248,12 @@ impl Followed {
                 None => self.stop_waiting_for(&[patient]),
             }
         }
+        // Earlier releases named no suspects.
+        self.unmatched
+            .take_if(|(_, suspects)| match suspects.is_empty() {
+                true => self.listed.is_empty(),
+                false => suspects.is_disjoint(&self.listed),
+            });
     }
 }
 
@@ -260,7 +277,8 @@ impl Office {
             received_at: registry.received_at,
             sent_by: registry.sent_by.clone(),
             state: registry.state,
-            trouble: registry.why_drafted().or(registry.unmatched.clone()),
+            trouble: (registry.why_drafted())
+                .or_else(|| Some(registry.unmatched.as_ref()?.0.clone())),
         };
         let register = lock(&self.register);
         register.registries.by_name.iter().map(shown).collect()
@@ -270,6 +288,13 @@ impl Office {
     pub fn registry_list(&self, name: &str) -> Option<Arc<HashSet<Pseudonym>>> {
         let register = lock(&self.register);
         Some(Arc::clone(&register.registries.by_name.get(name)?.listed))
+    }
+
+    /// Some of the ids that have shown the registry's list to match nobody, if it is in that trouble.
+    pub fn suspects(&self, name: &str) -> Option<HashSet<Pseudonym>> {
+        let register = lock(&self.register);
+        let (_, suspects) = register.registries.by_name.get(name)?.unmatched.as_ref()?;
+        Some(suspects.clone())
     }
 
     /// Whether a list was interrupted while drafts of the registry wait. Their patients are no longer new
@@ -355,6 +380,7 @@ impl Office {
             left_at,
             not_erased: true,
             never_held: false,
+            is_complete: false,
             draft: drafts.get(&id).copied().cloned(),
             patient_id: None,
         });

@@ -4,12 +4,12 @@
 use std::fmt;
 use std::str::FromStr;
 
-use tamsin_client::shapes::{Event, ListReach, Request};
+use tamsin_client::shapes::{Action, Event, ListReach, Request};
 use tamsin_protocol::Pseudonym;
 use tamsin_tables::{Map, Scratch};
 
 use crate::taken::{KEPT_LARGE_ROWS, Name, Number, name_of};
-use crate::{ListStage, Office, Patients, lock};
+use crate::{List, ListStage, Office, Patients, lock};
 
 /// Names who asked, under which reference, for which erasures in which order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,7 +51,7 @@ pub struct SentList {
     pub patients: Patients,
     /// The draft as which it waits for a second person.
     pub draft: Option<String>,
-    /// Whom it found when it was first counted.
+    /// Whom it found when it was requested or approved, or when it became the draft that waits.
     pub reach: Option<ListReach>,
 }
 
@@ -74,28 +74,44 @@ impl SentLists {
         }
     }
 
+    fn reach(&self, ListId(id): ListId) -> Option<ListReach> {
+        let json = self.reaches.get(id)?;
+        Some(serde_json::from_str(&json).expect("this process wrote it"))
+    }
+
     /// Takes in an `event` about a list of `sender`. It has made the request with this `number`, or else a draft.
     pub(crate) fn add(&mut self, sender: &str, event: &Event, number: Option<Number>) {
         let patients = Patients::of(event);
         let ListId(id) = ListId::of(sender, event.reference.as_deref(), patients.asked());
+        let is_requested = self.requests.find(id).is_some();
         match (number, &event.draft) {
-            (Some(number), _) if self.requests.find(id).is_none() => {
-                self.requests.insert(id, number);
-            }
+            (Some(number), _) if !is_requested => self.requests.insert(id, number),
             (None, Some(draft)) => self.drafts.insert(id, draft.clone()),
             _ => {}
         }
-        if let Some(reach) = &event.reach
-            && self.reaches.find(id).is_none()
-        {
-            let json = serde_json::to_string(reach).expect("it is plain data");
-            self.reaches.insert(id, json);
+        // A count stands once the list is requested, since it would find nobody after that. Until then
+        // each replaces the last, which may be that of a cancelled draft.
+        match &event.reach {
+            Some(_) if is_requested && self.reaches.find(id).is_some() => {}
+            Some(reach) => {
+                let json = serde_json::to_string(reach).expect("it is plain data");
+                self.reaches.insert(id, json);
+            }
+            None if is_requested || event.action == Action::DraftApproved => {}
+            None => self.reaches.remove(id),
         }
     }
 }
 
 /// Lists as their senders follow them.
 impl Office {
+    /// Whom this list found when it was last counted, as its sender was shown that.
+    pub fn reach_of(&self, list: &List) -> Option<ListReach> {
+        let (request, asked) = (&list.request, list.patients.asked());
+        let id = ListId::of(&request.requested_by, request.reference.as_deref(), asked);
+        lock(&self.register).sent_lists.reach(id)
+    }
+
     /// Nothing if it is unknown here, or was only ever a draft that has been cancelled.
     pub fn sent_list(&self, id: ListId) -> Option<SentList> {
         let register = lock(&self.register);
@@ -113,12 +129,11 @@ impl Office {
             (None, Some((_, list))) => (list.request.clone(), list.patients.clone()),
             (None, None) => return None,
         };
-        let reach = sent.reaches.get(id.0);
         Some(SentList {
             request,
             patients,
             draft: waiting.map(|(draft, _)| draft),
-            reach: reach.map(|json| serde_json::from_str(&json).expect("this process wrote it")),
+            reach: sent.reach(id),
         })
     }
 }

@@ -68,6 +68,8 @@ struct Row {
     all: KeptList,
     /// How many at the start of `all` were asked for.
     asked: usize,
+    /// Whether the others count as [named](Taken::named) too.
+    names_all: bool,
 }
 
 /// A clone costs next to nothing.
@@ -104,10 +106,20 @@ impl Taken {
             on_behalf_of: request.on_behalf_of,
             all,
             asked: patients.asked().len(),
+            names_all: false,
         };
         self.rows.insert(number, row);
         self.attribute(patients.all(), number);
         number
+    }
+
+    /// Counts the linked identifiers of a request as named too.
+    pub(crate) fn name_all(&mut self, number: Number) {
+        let row = Row {
+            names_all: true,
+            ..self.row(number)
+        };
+        self.rows.insert(number, row);
     }
 
     pub(crate) fn retract(&mut self, number: Number) {
@@ -141,7 +153,11 @@ impl Taken {
 
     /// The identifiers that a request named, each once.
     pub(crate) fn named(&self, number: Number) -> Vec<Pseudonym> {
-        let (mut named, mut seen) = (self.patients(number).asked().to_vec(), HashSet::new());
+        let (patients, mut seen) = (self.patients(number), HashSet::new());
+        let mut named = match self.row(number).names_all {
+            true => patients.all().to_vec(),
+            false => patients.asked().to_vec(),
+        };
         named.retain(|&id| seen.insert(id));
         named
     }

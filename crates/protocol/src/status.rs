@@ -16,6 +16,8 @@ pub struct ErasureStatus {
     pub pseudonym: Pseudonym,
     /// Whose request caused it.
     pub asker: Asker,
+    /// The person's first erasure that anybody asked for, if an earlier request made that.
+    pub follows: Option<Pseudonym>,
     /// How far it has come.
     pub stage: Stage,
     /// What it found, once it is complete.
@@ -70,6 +72,15 @@ impl ErasureStatus {
             completed_ms: Some(times.completed_ms),
             ..self.clone()
         })
+    }
+
+    /// Whether it is complete, and nothing of its person waits in a draft or is still being erased.
+    pub fn is_finished(&self) -> bool {
+        let mut addenda = self.addenda.iter();
+        self.as_reported().stage == Stage::Complete
+            && self.drafts.is_empty()
+            && self.unfinished.is_empty()
+            && addenda.all(|addendum| addendum.stage() == Stage::Complete)
     }
 
     fn with_earlier_steps(&self) -> Cow<'_, Self> {

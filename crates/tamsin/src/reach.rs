@@ -1,6 +1,10 @@
 //! Whom a list of patients finds, in words.
 
-use tamsin_client::shapes::ListReach;
+use anyhow::Result;
+use tamsin_client::shapes::{ChosenDraft, ListReach};
+use tamsin_client::{Client, retry};
+
+use crate::target::PATIENCE;
 
 /// How many of `count` ids, which `noun` names, are held, and each hospital's share.
 pub fn summary(reach: &ListReach, count: u64, noun: &str) -> String {
@@ -35,4 +39,20 @@ pub fn trouble(reach: &ListReach) -> Option<String> {
         .trouble
         .as_ref()
         .map(|trouble| format!("{trouble}. {advice}"))
+}
+
+/// The same for the first of these drafts that is such a list. It must be asked before they are approved.
+pub async fn trouble_of_drafts(site: &Client, chosen: &[ChosenDraft]) -> Result<Option<String>> {
+    for ChosenDraft { id, .. } in chosen.iter().filter(|it| !it.id.starts_with("link-")) {
+        let draft = match retry(PATIENCE, || site.draft(id)).await {
+            // It is decided already, which the approval will report.
+            Err(error) if error.status() == Some(404) => continue,
+            draft => draft?,
+        };
+        let reach = draft.reach.filter(|_| draft.named > 1);
+        if let Some(trouble) = reach.as_ref().and_then(trouble) {
+            return Ok(Some(format!("draft {id} was approved, but {trouble}")));
+        }
+    }
+    Ok(None)
 }

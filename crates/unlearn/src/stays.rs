@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::iter::once;
 
 use tamsin_protocol::{Holding, Pseudonym};
-use tamsin_records::{Day, Stay};
+use tamsin_records::{Day, Encounter, Stay};
 use tamsin_store::{AsOf, Chart};
 
 use crate::error::Error;
@@ -72,6 +72,29 @@ impl StoredStay {
             }
         }
         Ok(found)
+    }
+}
+
+impl Resources {
+    pub(crate) fn is_stay_left(&self, stay: Pseudonym) -> bool {
+        let index = self.store.index.read();
+        !index.erased_stays.contains(&stay) && !index.patients_of_stay(stay).is_empty()
+    }
+
+    /// A stay's id is a hash of its patient's too, so each erased stay has to be tried.
+    pub(crate) fn erased_stays_called(&self, encounter: &str) -> Vec<Pseudonym> {
+        let erased = self.store.index.read().erased_stays.clone();
+        let spellings = BTreeSet::from([encounter, Encounter::of(encounter).as_str()]);
+        let is_called = |&stay: &Pseudonym| {
+            let patients = self.store.index.read().patients_of_stay(stay);
+            patients.into_iter().any(|patient| {
+                let mut keys = spellings
+                    .iter()
+                    .map(|id| self.secret.encounter(patient, id));
+                keys.any(|key| patient.stay(key) == stay)
+            })
+        };
+        erased.iter().filter(is_called).collect()
     }
 }
 

@@ -122,15 +122,7 @@ pub async fn draft(
             let list = list.ok_or(Error::UnknownDraft)?;
             let mut draft = of_list(&app, &id, &list);
             if !draft.is_of_stays {
-                let asked = list.patients.asked();
-                let reach = reach::of(&app, asked, &app.site.preview(asked).await?.0).await?;
-                let mut shown = reach::shown(&app, &caller.name, &reach, &[]).await?;
-                // A registry's draft has only some of its list, of which the rest may well match.
-                let mut registries = app.office.registries().into_iter();
-                shown
-                    .trouble
-                    .take_if(|_| registries.any(|it| it.drafts.contains(&id)));
-                draft.reach = Some(shown);
+                draft.reach = Some(reach::of_draft(&app, &id, &list).await?);
             }
             (draft, review_list(&app, &list).await?)
         }
@@ -230,7 +222,10 @@ pub async fn approve_one(
         return Err(uncompared());
     }
     let statuses = match link_position(id) {
-        Some(position) => approve_links(app, who, position, shown, options).await?,
+        Some(position) => {
+            let first = approve_links(app, who, position, shown, options).await?;
+            askers::with_the_rest_of_draft(app, id, first).await?
+        }
         None => approve_list(app, who, id, shown, options).await?,
     };
     // A repeated approval has added no event of its own.
@@ -278,14 +273,16 @@ async fn approve_list(
             return Err(tamsin_site::Error::Invalid(reason.into()).into());
         }
         shown.confirm(id, list.patients.all(), &review.patients())?;
-        app.office.approve_list(id, who, review.patients())?;
+        let reach = reach::counted_again(app, id, &list).await?;
+        app.office.approve_list(id, who, review.patients(), reach)?;
     } else if list.patients.asked() == list.patients.all()
         && shown
             .confirm(id, list.patients.all(), &list.patients)
             .is_ok()
     {
         // While no hub answers, a list that follows no link can be approved. A repeat submits it.
-        app.office.approve_list(id, who, list.patients.clone())?;
+        app.office
+            .approve_list(id, who, list.patients.clone(), None)?;
     }
     app.office.sync().await?;
     let mut review = current?;
@@ -512,6 +509,7 @@ async fn cancel_list(app: &App, who: &str, id: &str, shown: Shown) -> Result<()>
     let outcome = app.office.cancel(id, who, is_spent);
     app.office.sync().await?;
     outcome?;
+    due_stays::withdraw_if_suspended(app).await?;
     app.office.ensure_whole().await?;
     let witnessed = tokio::time::timeout(WITNESS_PATIENCE, follower::witness(app)).await;
     match witnessed.map_err(|_| uncompared())? {

@@ -23,6 +23,14 @@ use crate::lane::ITEM_BYTES;
 use crate::problem::{Refusal, Result};
 use crate::review::link_draft_id;
 
+impl Taken {
+    /// The id of the list that `who` has sent.
+    pub fn list_id(&self, who: &str) -> ListId {
+        let asked = Vec::from_iter(self.statuses.iter().map(|status| status.pseudonym));
+        ListId::of(who, self.reference.as_deref(), &asked)
+    }
+}
+
 /// Erase a list of patients, and follow it as a whole
 ///
 /// It does what `POST /v1/erasures` does, but the reply has the list's id and counts, and no receipt
@@ -40,17 +48,12 @@ pub async fn send_erasure_list(
     Params(options): Params<Options>,
     Object(request, _room): Object<EraseRequest>,
 ) -> Result<(StatusCode, Json<ErasureList>)> {
-    let Taken {
-        reference,
-        statuses,
-        ..
-    } = take(&app, &caller.name, request, options).await?;
-    let asked = Vec::from_iter(statuses.iter().map(|status| status.pseudonym));
-    let id = ListId::of(&caller.name, reference.as_deref(), &asked);
+    let taken = take(&app, &caller.name, request, options).await?;
+    let id = taken.list_id(&caller.name);
     let list = app.office.sent_list(id).ok_or_else(|| {
         tamsin_site::Error::unavailable("this site's audit trail has yet to show the list")
     })?;
-    let progress = progress(id, list, statuses.iter().map(Some));
+    let progress = progress(id, list, taken.statuses.iter().map(Some));
     Ok((StatusCode::ACCEPTED, Json(progress)))
 }
 
@@ -176,6 +179,13 @@ fn progress<'a>(
         purged += u64::from(status.purged_ms.is_some());
         let steps = [status.fenced_ms, status.purged_ms, status.completed_ms];
         last_steps = std::array::from_fn(|step| last_steps[step].max(steps[step]));
+    }
+    // Earlier releases kept a count from before the list's patients were loaded.
+    if let Some(reach) = &mut list.reach
+        && reach.held + reach.known == 0
+        && list.erased > 0
+    {
+        (reach.held, reach.trouble) = (list.erased, None);
     }
     list.not_requested = list.total - list.states.at_least(Accepted);
     list.state = [Complete, Fenced, Accepted]

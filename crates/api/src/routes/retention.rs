@@ -49,7 +49,12 @@ pub async fn retention(State(app): State<App>) -> Result<Json<Retention>> {
 
 fn overview(app: &App) -> Retention {
     let waiting = waiting_batches(app).into_iter();
+    let stays = waiting
+        .as_slice()
+        .iter()
+        .flat_map(|(_, list)| list.patients.all());
     Retention {
+        stays_waiting: app.site.engine().count_stored_stays(stays),
         limit: app.office.retention_limit(),
         batches: app.office.batches(),
         waiting: waiting

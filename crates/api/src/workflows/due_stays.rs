@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tamsin_client::shapes::{RetentionLimit, Timestamp};
-use tamsin_office::{Error, List};
+use tamsin_office::{Error, List, ListStage};
 use tamsin_protocol::{Answer, Pseudonym, Query};
 use tamsin_records::Day;
 use tamsin_unlearn::OldStays;
@@ -29,6 +29,19 @@ pub fn waiting_batches(app: &App) -> Vec<(String, List)> {
     let mut lists = app.office.open_lists();
     lists.retain(|(_, list)| list.is_batch());
     lists
+}
+
+/// Withdraws the batches that wait, if the limit is suspended, as the cancellation of one batch leaves it.
+pub async fn withdraw_if_suspended(app: &App) -> Result<()> {
+    if limit_in_force(app).is_none() {
+        let batches = waiting_batches(app).into_iter();
+        // One that is approved may be in the ledger already, which only a judgement can tell.
+        for (id, _) in batches.filter(|(_, list)| list.stage != ListStage::Approved) {
+            app.office.withdraw_batch(&id);
+        }
+        app.retention.changed.notify_one();
+    }
+    Ok(app.office.sync().await?)
 }
 
 /// The earlier of the site's date and the leading hub's, so that one fast clock erases nothing early.

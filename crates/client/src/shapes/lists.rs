@@ -120,4 +120,6 @@ pub enum MatchedBy {
     Reference,
     /// The beginning of an erasure's own id, which a patient's number may equal by chance.
     RequestId,
+    /// The id of an encounter that this hospital has erased. Several patients may have had it.
+    EncounterId,
 }

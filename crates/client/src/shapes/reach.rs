@@ -28,9 +28,13 @@ pub struct ListReach {
     pub other_percent_max: u64,
     /// Whether it erases over 500 patients of one hospital, and over a quarter of them.
     pub is_large: bool,
-    /// Present if no id of the whole list is or was held. It gives the likely cause.
+    /// Present if no id of the whole list is or was held, or if ids of a registry's list match patients only
+    /// when they are spelt otherwise. It gives the likely cause.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub trouble: Option<String>,
+    /// Present and true if that trouble is only of some of the list's ids.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_partly_unmatched: bool,
 }
 
 /// What a list takes from one hospital.

@@ -157,6 +157,9 @@ pub struct Departure {
     /// Whether no hospital ever held the id. Its erasure has removed nothing, and only keeps it out of later loads.
     #[serde(default)]
     pub never_held: bool,
+    /// Whether the erasure is complete, and nothing of the patient remains in a draft or is still being erased.
+    #[serde(default)]
+    pub is_complete: bool,
     /// The draft in which such a patient waits, if any.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub draft: Option<String>,

@@ -105,7 +105,10 @@ pub struct Retention {
     pub limit: Option<RetentionLimit>,
     /// The batches so far, newest first.
     pub batches: Vec<RetentionBatch>,
-    /// The batches that wait for a second person, oldest first. Their stays are still held.
+    /// The batches that wait for a second person, oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub waiting: Vec<super::Draft>,
+    /// How many of their stays are still held. The others have been erased meanwhile, alone or with their patients.
+    #[serde(default)]
+    pub stays_waiting: u64,
 }

@@ -51,7 +51,7 @@ enum Command {
     /// Request the erasures of another person's draft. This cannot be undone
     ///
     /// Exits with 4 if a linked identifier of these patients still waits in another draft, or an
-    /// addendum of theirs is open.
+    /// addendum of theirs is open, or a list matches nobody.
     Approve {
         #[command(flatten)]
         choice: Choice,
@@ -59,6 +59,9 @@ enum Command {
         /// or its list has been split, and nothing is erased if the identifiers have changed since
         #[arg(long, value_name = "FINGERPRINT")]
         review: Option<String>,
+        /// Exit with 0 even if a list matches nobody
+        #[arg(long)]
+        allow_unmatched: bool,
     },
     /// Drop a draft. Nobody is erased because of it
     ///
@@ -172,13 +175,21 @@ pub async fn run(args: Args) -> Result<()> {
                 (false, _) => show_all(&drafts),
             }
         }
-        Command::Approve { choice, review } => {
+        Command::Approve {
+            choice,
+            review,
+            allow_unmatched,
+        } => {
             ensure!(
                 review.is_some() || !choice.all_links,
                 "--all-links needs --review, with the fingerprint that `tamsin drafts show --all-links` prints"
             );
             let site = choice.target.site().await?;
             let chosen = choice.chosen(&site, review).await?;
+            let trouble = match allow_unmatched {
+                true => None,
+                false => reach::trouble_of_drafts(&site, &chosen).await?,
+            };
             let (mut doubtful, mut complete, mut total) = (Vec::new(), Vec::new(), 0);
             let print = |decision: DraftDecision| {
                 for receipt in decision.erasures {
@@ -195,6 +206,7 @@ pub async fn run(args: Args) -> Result<()> {
             let complete = complete.context("all were approved, but their outcomes are unknown")?;
             erase::warn_of_not_found(&complete, total);
             require_nothing_left(&site, &doubtful).await?;
+            trouble.map_or(Ok(()), |trouble| Err(Exit::NeedsAttention(trouble)))?;
         }
         Command::Cancel { choice, review } => {
             let site = choice.target.site().await?;

@@ -161,6 +161,7 @@ fn print(
         limit,
         batches,
         waiting,
+        stays_waiting,
     }: &Retention,
 ) {
     match limit {
@@ -182,10 +183,11 @@ fn print(
     {
         println!("No stay leaves before a second person has approved a batch.");
     }
-    for draft in waiting {
+    if !waiting.is_empty() {
+        let drafts = Vec::from_iter(waiting.iter().map(|draft| format!("draft {}", draft.id)));
         println!(
-            "{} stays are still held, and wait for a second person as draft {}.",
-            draft.named, draft.id
+            "{stays_waiting} stays are still held, and wait for a second person as {}.",
+            drafts.join(", ")
         );
     }
     for batch in batches {

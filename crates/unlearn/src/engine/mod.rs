@@ -246,6 +246,17 @@ impl Engine {
         OldStays::find(&self.resources, admitted_before)
     }
 
+    /// How many of `stays`, which were all stored once, are not erased and have not gone with their patients.
+    pub fn count_stored_stays<'a>(&self, stays: impl Iterator<Item = &'a Pseudonym>) -> u64 {
+        let is_stored = |stay: &&Pseudonym| self.resources.is_stay_left(**stay);
+        stays.filter(is_stored).count() as u64
+    }
+
+    /// The erased stays with this encounter's id, among those whose patients the site still has.
+    pub fn erased_stays_called(&self, encounter: &str) -> Vec<Pseudonym> {
+        self.resources.erased_stays_called(encounter)
+    }
+
     /// Leaves patients out of the model (true), or takes them back (false). Their records are kept,
     /// and loads still change them. The patients may be not held, or not held yet.
     ///

@@ -3,11 +3,11 @@
 
 use std::collections::HashSet;
 
-use tamsin_client::shapes::{IDS_MAX, ListForecast, ListReach};
+use tamsin_client::shapes::{IDS_MAX, ListForecast};
 use tamsin_office::{Action, Reach, Reviewed};
 use tamsin_protocol::Pseudonym;
 
-use super::reading::{Comparison, Newcomers};
+use super::reading::Newcomers;
 use super::sending::Taking;
 use crate::app::App;
 use crate::problem::{Refusal, Result};
@@ -126,27 +126,4 @@ pub async fn reach_of(app: &App, joined: &[Newcomers]) -> Result<Reach> {
             .await?;
     }
     counter.finish(app).await
-}
-
-/// The `reach` of a list's new patients as its sender is shown it, with any trouble of the whole list.
-pub async fn shown(taking: &Taking, list: &Comparison, reach: &mut Reach) -> Result<ListReach> {
-    let app = &taking.app;
-    let last_list = app
-        .office
-        .registry_list(&taking.registry)
-        .unwrap_or_default();
-    let mut stayed = last_list.difference(&list.left).copied();
-    while reach.is_unmatched() {
-        let some = Vec::from_iter(stayed.by_ref().take(IDS_MAX));
-        if some.is_empty() {
-            break;
-        }
-        let (persons, _) = app.site.preview(&some).await?;
-        if persons.iter().any(|person| person.was_held) {
-            reach.add_earlier_match();
-        }
-    }
-    let mut shown = reach::shown(app, &taking.who, reach, &list.sample).await?;
-    shown.trouble.take_if(|_| taking.allows_unmatched);
-    Ok(shown)
 }

@@ -4,6 +4,7 @@
 //! Those who have left the list stay erased, and wait as *departures* until a person decides.
 
 mod forecast;
+mod matching;
 mod reading;
 mod sending;
 mod standing;
@@ -23,6 +24,7 @@ use tamsin_office::{Action, Event, Reviewed, registry_event};
 use tamsin_protocol::Pseudonym;
 use utoipa::IntoParams;
 
+use self::matching::Matching;
 use self::sending::Taking;
 use super::lists;
 use crate::app::App;
@@ -152,8 +154,19 @@ async fn take(taking: Taking, upload: Upload, options: ListOptions) -> Result<Li
     let last_list = app.office.registry_list(name).unwrap_or_default();
     let mut kept_for_good = vec![name.clone(), taking.reference.clone()];
     kept_for_good.dedup();
-    let mut comparison =
-        reading::compare(app, upload, options.ignore, kept_for_good, last_list).await?;
+    let suspects = app.office.suspects(name).unwrap_or_default();
+    let mut comparison = reading::compare(
+        app,
+        upload,
+        options.ignore,
+        kept_for_good,
+        last_list,
+        suspects,
+    )
+    .await?;
+    if comparison.difference.needs_replace && matching::is_mended(&taking, &comparison).await? {
+        comparison.difference.needs_replace = false;
+    }
     let mut difference = comparison.difference.clone();
     if let Some(shown) = &taking.review {
         forecast::confirm(&taking, &mut comparison.joined, shown).await?;
@@ -166,7 +179,8 @@ async fn take(taking: Taking, upload: Upload, options: ListOptions) -> Result<Li
         }
         let (forecast, mut reach) =
             forecast::of(&taking, &mut comparison.joined, Vec::new()).await?;
-        difference.reach = forecast::shown(&taking, &comparison, &mut reach).await?;
+        let matching = Matching::of(&taking, &comparison, &mut reach).await?;
+        difference.reach = matching.shown(&taking);
         difference.forecast = Some(forecast);
     }
     if options.dry_run || (difference.needs_replace && !options.replace) {

@@ -22,7 +22,7 @@ const MEMORY_A_LINE: usize = 170;
 const MEMORY_A_BYTE: usize = 2;
 const FAULTS_SHOWN: usize = 20;
 /// No list counts as a wrong file for lacking this many patients of the last one, or fewer.
-const FEW_DEPARTURES: usize = 10;
+pub const FEW_DEPARTURES: usize = 10;
 
 pub async fn upload(request: Request) -> Result<Upload> {
     let (pass, headers) = (
@@ -110,14 +110,18 @@ pub struct Comparison {
     pub joined: Vec<Newcomers>,
     pub left: HashSet<Pseudonym>,
     /// The first of its ids, new or not.
-    pub sample: Vec<PatientId>,
+    pub sample: Vec<(Pseudonym, PatientId)>,
+    /// Its ids that showed the last list's trouble, and an even sample of its new ones.
+    pub doubtful: Vec<(Pseudonym, PatientId)>,
 }
 
 #[derive(Default)]
 struct Gathered {
     listed: HashSet<Pseudonym>,
     joined: Vec<Newcomers>,
-    sample: Vec<PatientId>,
+    sample: Vec<(Pseudonym, PatientId)>,
+    suspects: HashSet<Pseudonym>,
+    doubtful: Vec<(Pseudonym, PatientId)>,
     /// Why a text that would be kept for good is refused.
     quotation: Option<Refusal>,
 }
@@ -126,7 +130,10 @@ impl Gathered {
     fn add(&mut self, pseudonym: Pseudonym, listed: Listed, was_listed: bool) {
         let is_repeat = !self.listed.insert(pseudonym);
         if !is_repeat && self.sample.len() < reach::SAMPLE_IDS {
-            self.sample.push(listed.id.clone());
+            self.sample.push((pseudonym, listed.id.clone()));
+        }
+        if was_listed && !is_repeat && self.suspects.contains(&pseudonym) {
+            self.doubtful.push((pseudonym, listed.id.clone()));
         }
         if was_listed || (is_repeat && listed.padded.is_none()) {
             return;
@@ -152,17 +159,21 @@ pub async fn compare(
     ignore: String,
     kept_for_good: Vec<String>,
     last_list: std::sync::Arc<HashSet<Pseudonym>>,
+    suspects: HashSet<Pseudonym>,
 ) -> Result<Comparison> {
     let known = last_list.clone();
     let visit = move |gathered: &mut Gathered, pseudonym, listed: Listed| {
-        let check = |text: &String| reference::check(text, std::slice::from_ref(&listed.id)).err();
+        let check = |text: &String| reference::check_in_long_list(text, &listed.id).err();
         if gathered.quotation.is_none() {
             gathered.quotation = kept_for_good.iter().find_map(check);
         }
         gathered.add(pseudonym, listed, known.contains(&pseudonym));
     };
-    let (gathered, unused_columns) =
-        gather(app, upload, ignore, Gathered::default(), visit).await?;
+    let gathered = Gathered {
+        suspects,
+        ..Gathered::default()
+    };
+    let (mut gathered, unused_columns) = gather(app, upload, ignore, gathered, visit).await?;
     if let Some(refusal) = gathered.quotation {
         return Err(refusal);
     }
@@ -171,6 +182,9 @@ pub async fn compare(
         let new_ids = gathered.joined.iter().flat_map(|some| &some.ids);
         let systems = new_ids.counts_by(|id| known_systems.owner(id).unwrap_or_default().0);
         let joined: usize = gathered.joined.iter().map(|some| some.ids.len()).sum();
+        let new = (gathered.joined.iter()).flat_map(|some| some.pseudonyms.iter().zip(&some.ids));
+        let sample = new.step_by(joined.div_ceil(reach::SAMPLE_IDS).max(1));
+        (gathered.doubtful).extend(sample.map(|(&pseudonym, id)| (pseudonym, id.clone())));
         let left_count = last_list.len() - (gathered.listed.len() - joined);
         let left = last_list.difference(&gathered.listed).take(left_count);
         Comparison {
@@ -189,6 +203,7 @@ pub async fn compare(
             left: left.copied().collect(),
             joined: gathered.joined,
             sample: gathered.sample,
+            doubtful: gathered.doubtful,
         }
     };
     Ok(pools::bulk(conclude).await)

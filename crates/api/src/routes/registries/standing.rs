@@ -58,7 +58,9 @@ pub async fn erased_among(app: &App, patients: &[Pseudonym]) -> Result<HashMap<P
 pub async fn mark_erased(app: &App, departures: &mut [Departure]) -> Result<()> {
     let ids = Vec::from_iter(departures.iter().map(|departure| departure.id));
     let erased = erased_among(app, &ids).await?;
-    for departure in departures {
+    let statuses = app.site.lookup(ids).await?;
+    for (departure, status) in departures.iter_mut().zip(statuses) {
+        departure.is_complete = status.is_some_and(|status| status.is_finished());
         if let Some(was_held) = erased.get(&departure.id) {
             (departure.not_erased, departure.draft) = (false, None);
             departure.never_held = !was_held;

@@ -9,6 +9,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tamsin_client::shapes::{IDS_MAX, ListDifference, ListReach};
 use tamsin_office::{Action, Event, registry_event};
 
+use super::matching::Matching;
 use super::reading::{Comparison, Newcomers};
 use super::sending::Taking;
 use super::{forecast, standing};
@@ -42,18 +43,24 @@ impl Taking {
         office
             .record(about_list(Action::RegistryListReceived))
             .await?;
-        let (reach, doubt) = patiently(|| self.judge(&list)).await?;
+        let (matching, doubt) = patiently(|| self.judge(&list)).await?;
+        let reach = matching.shown(self);
         if let Some(trouble) = &reach.trouble {
-            let unmatched = about_list(Action::RegistryListUnmatched).detail(trouble);
+            let unmatched = Event {
+                pseudonyms: matching.suspects,
+                ..about_list(Action::RegistryListUnmatched).detail(trouble)
+            };
             office.record(unmatched).await?;
         }
+        // The trail keeps this with each draft, for its approver.
+        let warning = Some(&matching.reach).filter(|reach| reach.trouble.is_some());
         let (joined, left) = (list.joined, Vec::from_iter(list.left));
         let draft_only = doubt.is_some()
             || self.review.as_ref().is_some_and(|it| it.needs_approval)
             || office.is_drafted_in_part(&self.registry)
             || self.parts_need_approval(&joined).await?;
         let requests =
-            stream::iter(joined).map(|some| self.request(some, draft_only, doubt.clone()));
+            stream::iter(joined).map(|some| self.request(some, draft_only, doubt.clone(), warning));
         requests
             .buffer_unordered(REQUESTS_AT_ONCE)
             .try_collect::<()>()
@@ -94,14 +101,14 @@ impl Taking {
     }
 
     /// Whom the list finds, and why its new patients must wait in drafts if they are much of a hospital.
-    async fn judge(&self, list: &Comparison) -> Result<(ListReach, Option<String>)> {
+    async fn judge(&self, list: &Comparison) -> Result<(Matching, Option<String>)> {
         let (app, review) = (&self.app, self.review.as_ref());
         let mut reach = forecast::reach_of(app, &list.joined).await?;
-        let shown = forecast::shown(self, list, &mut reach).await?;
+        let matching = Matching::of(self, list, &mut reach).await?;
         let lasting = || app.office.lasting_doubt(&self.registry, &list.left);
         let doubt = reach.reason_to_wait(review, reach::labels(app).await?);
         Ok((
-            shown,
+            matching,
             doubt.or_else(|| lasting().filter(|_| review.is_none())),
         ))
     }
@@ -127,8 +134,9 @@ impl Taking {
         newcomers: Newcomers,
         draft_only: bool,
         doubt: Option<String>,
+        warning: Option<&ListReach>,
     ) -> Result<()> {
-        let draft = match patiently(|| self.ask(&newcomers, draft_only)).await {
+        let draft = match patiently(|| self.ask(&newcomers, draft_only, warning)).await {
             Ok(()) => None,
             Err(Refusal::ApprovalRequired(draft, _)) => Some(draft),
             Err(refusal) => return Err(refusal),
@@ -145,20 +153,19 @@ impl Taking {
             .await?)
     }
 
-    async fn ask(&self, newcomers: &Newcomers, draft_only: bool) -> Result<()> {
+    async fn ask(
+        &self,
+        newcomers: &Newcomers,
+        draft_only: bool,
+        warning: Option<&ListReach>,
+    ) -> Result<()> {
         let (app, reviewed) = (&self.app, newcomers.reviewed.as_deref());
         let ids = newcomers.ids_to_erase(app).await?;
         if !ids.is_empty() {
             let reference = Some(self.reference.clone());
-            asking::ask(
-                app,
-                &self.who,
-                &ids,
-                reference,
-                reviewed,
-                Options::default().draft_only(draft_only),
-            )
-            .await?;
+            let mut options = Options::default().draft_only(draft_only);
+            options.reach = warning.cloned();
+            asking::ask(app, &self.who, &ids, reference, reviewed, options).await?;
         }
         Ok(())
     }

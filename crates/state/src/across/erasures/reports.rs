@@ -170,10 +170,16 @@ impl State {
             time_ms(erasure.completed).and_then(|ms| fenced_ms.max(purged_ms).max(Some(ms)));
         let remainder = remainders.of(person.clone().map(|member| member.pseudonym));
         let earlier = self.earlier_completion(pseudonym);
+        let members = person.clone().map(|it| (it.pseudonym, erasures.at(it)));
+        let first = members
+            .filter(|(_, other)| other.asked && other.position != erasure.position)
+            .filter(|(_, other)| other.accepted_ms <= erasure.accepted_ms)
+            .min_by_key(|(_, other)| (other.accepted_ms, other.position));
         let removed = waiting_for.iter().filter(|&&site| !self.belongs(site));
         ErasureStatus {
             pseudonym,
             asker: self.unmarked_asker(erased),
+            follows: first.map(|(id, _)| id),
             stage,
             outcome: erasure.outcome,
             unsure: (awaited_unsure.into_iter().filter(|_| earlier.is_none()))
