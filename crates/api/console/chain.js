@@ -21,8 +21,9 @@ export function showChain(shard) {
 }
 
 /** What a certificate says one hospital did. */
-export function beforeAndAfter({ site, retirements, unlisted }) {
+export function beforeAndAfter({ site, is_signed, retirements, unlisted }) {
   const name = hospitalName(site);
+  if (!is_signed) return h("p", h("strong", `${name} `), "has not finished, or the ledger has lost its signature.");
   if (unlisted) return h("p", h("strong", `${name} `), "signed a list of replaced checkpoints that the ledger had no room for.");
   if (!retirements.length) return h("p", h("strong", `${name} `), "deleted its records. No checkpoint had seen them.");
   // A base, the members over it and a candidate each have shards of their own.

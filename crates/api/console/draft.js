@@ -68,7 +68,7 @@ export function openDraft(id, approved) {
     body.replaceChildren(...h("div",
       earlier && change(earlier, draft),
       h("h3", titleOf(draft)), whyItWaits(draft), particulars(draft),
-      draft.reach && draft.named > 1 && [unmatched(draft.reach), largeShare(draft.reach), shares(draft.reach)],
+      draft.reach && (draft.named > 1 || draft.reach.is_partly_unmatched) && [unmatched(draft.reach), largeShare(draft.reach), shares(draft.reach)],
       linkedIdentifiers(draft, earlier),
       mayApprove && [
         draft.is_of_stays ? fold("Check it against a stay's ids", stayComparison(draft))

@@ -3,11 +3,10 @@
 import { callout, count, downloadCsv, fold, h, paged, plural, show, tile } from "./dom.js";
 import { LINKED_HEADINGS, draftLink, linkedCells } from "./draft.js";
 import { notFoundHint } from "./erasure.js";
-import { follow, followDraft, requestCells, rowAndId } from "./follow.js";
+import { follow, followAgain, followDraft, requestCells, rowAndId } from "./follow.js";
 import { listFields, owner, preview, send } from "./list.js";
 import { largeShare, shares, unmatched } from "./reach.js";
 import { IDS_PER_LOOKUP, receiptsButton } from "./receipts.js";
-import { retentionPage } from "./retention.js";
 import { attempt, hospitalName } from "./site.js";
 import { stayPage } from "./stay.js";
 import { discard, hasTyped, keep } from "./typed.js";
@@ -30,7 +29,6 @@ export const leaveReview = () => reached.delete(REVIEW);
 
 export function erasePage(signal) {
   if (location.hash === "#erase/stay") return stayPage(signal);
-  if (location.hash === "#erase/retention") return retentionPage(signal);
   const steps = h("ol.steps");
   const body = h("div.stack", { tabindex: -1 });
   const step = (index, ...content) => {
@@ -41,6 +39,8 @@ export function erasePage(signal) {
   };
   if (reached.has(location.hash)) {
     reached.get(location.hash)({ step, signal });
+  } else if (location.hash === FOLLOW && history.state?.listId) {
+    followAgain({ step, signal }, history.state.listId);
   } else {
     leaveReview();
     history.replaceState(null, "", NAME);
@@ -78,10 +78,14 @@ function newForm() {
 const keepReview = ({ reference, notes, edition }, found) => reached.set(REVIEW, (page) => review({ ...page, reference, notes, edition }, found));
 
 /** The list is with the site, so the review cannot be confirmed again. The form is emptied, unless it has been changed since. */
-function sent({ reference, edition }, draw) {
+function sent({ reference, edition }, listId, draw) {
   if (edition === edits) discard("list");
   leaveReview();
-  reached.set(FOLLOW, (page) => draw({ ...page, reference }));
+  reached.set(FOLLOW, (page) => {
+    // The browser keeps this across a reload. It names no patient.
+    history.replaceState({ listId }, "");
+    draw({ ...page, reference });
+  });
   if (location.hash.startsWith(NAME)) location.replace(FOLLOW);
 }
 
@@ -175,10 +179,10 @@ function confirmation(page, patients, needsApproval) {
       const reviewed = [...new Set(linksOf(patients).map(({ other }) => other.id))];
       reply = await send(path, patients, { reference: page.reference, reviewed, draft_only: needsApproval });
     } catch (error) {
-      if (error.problem?.draft) return sent(page, (next) => followDraft(next, patients, error.problem.draft, error.problem.list));
+      if (error.problem?.draft) return sent(page, error.problem.list, (next) => followDraft(next, patients, error.problem.draft, error.problem.list));
       throw error;
     }
-    sent(page, (next) => follow(next, patients, reply.id));
+    sent(page, reply.id ?? reply.list, (next) => follow(next, patients, reply.id));
   });
   const what = plural(patients.length, "patient");
   return h("section.card.confirm",

@@ -83,7 +83,7 @@ function showErasure(id) {
   keepFresh(signal, async () => {
     const erasure = await ask(`/v1/erasures/${id}`);
     show(summary, h("p", standing(erasure)), remainder(erasure), supplement(erasure),
-      erasure.outcome === "not_found" ? !erasure.addenda && nobodyHeld() : steps(erasure), delay(erasure), particulars(erasure));
+      erasure.outcome === "not_found" ? !erasure.addenda && nobodyHeld(erasure) : steps(erasure), delay(erasure), particulars(erasure));
     // A recovery or a later link can change who held the patient, so that is fetched again.
     const standsOn = JSON.stringify([erasure.state, erasure.drafts, erasure.unfinished, erasure.addenda]);
     if (erasure.state !== "complete" || standsOn === certified) return;
@@ -102,8 +102,8 @@ const remainder = ({ drafts = [], unfinished = [] }) => [
     h("p", "It was requested later, and has a request of its own: ", unfinished.map(link))),
 ];
 
-const nobodyHeld = () => callout("warn", "Nothing was erased",
-  h("p", "No hospital had a record under this identifier, and none will be stored under it from now on. If the patient was " +
+const nobodyHeld = ({ unsure_sites }) => callout("warn", "Nothing was erased",
+  h("p", unsure_sites?.length ? "No hospital is known to have had" : "No hospital had", " a record under this identifier, and none will be stored under it from now on. If the patient was " +
     "treated in the network, their records are still there."), notFoundHint());
 
 function steps({ accepted_at, fenced_at, purged_at, completed_at, is_stay }) {
@@ -147,8 +147,8 @@ function rule({ serve_while_retraining_ms: ms }) {
 }
 
 function heldAt(holders) {
-  const names = new Set(holders.map(({ site }) => hospitalName(site)));
-  return names.size > 0 && facts({ "Was held by": [...names].join(", ") });
+  const names = (isSure) => [...new Set(holders.filter(({ role }) => (role !== "possible_match") === isSure).map(({ site }) => hospitalName(site)))].join(", ") || null;
+  return holders.length > 0 && facts({ "Was held by": names(true), "A chart that may be the patient's was held by": names(false) });
 }
 
 /** Each fetches at the click, since a certificate names the drafts that wait at that moment. */

@@ -5,6 +5,7 @@ import { erasePage, hasList, leaveReview } from "./erase.js";
 import { networkPage } from "./network.js";
 import { registriesPage, showDepartureCount } from "./registries.js";
 import { requestsPage } from "./requests.js";
+import { retentionPage } from "./retention.js";
 import { hasRole, signedIn } from "./sign-in.js";
 import { keepFresh, learnNames, notify, session } from "./site.js";
 import { trailPage } from "./trail.js";
@@ -70,7 +71,9 @@ function open(caller) {
   for (const link of links) link.ariaCurrent = link === current ? "page" : null;
   document.title = `${current.firstChild.data.trim()} · Tamsin`;
   leave();
-  main.replaceChildren(...PAGES[current.hash](leaving.signal, caller));
+  // An auditor may read this page, though it lies under one that is hidden from them.
+  const page = location.hash === "#erase/retention" ? retentionPage : PAGES[current.hash];
+  main.replaceChildren(...page(leaving.signal, caller));
   main.focus({ preventScroll: true });
 }
 

@@ -7,7 +7,8 @@ export const sentence = (text) => `${text[0].toUpperCase()}${text.slice(1)}.`;
 
 const percent = ({ erased, patients }) => (100 * erased < patients ? "under 1%" : `${Math.floor((100 * erased) / patients)}%`);
 
-export const unmatched = ({ trouble }, ...more) => Boolean(trouble) && callout("bad", "This list matches nobody", h("p", sentence(trouble)), more);
+export const unmatched = ({ trouble, is_partly_unmatched }, ...more) =>
+  Boolean(trouble) && callout("bad", is_partly_unmatched ? "Part of this list matches nobody" : "This list matches nobody", h("p", sentence(trouble)), more);
 
 export const largeShare = ({ is_large }) => is_large && callout("bad", "This list may erase much of a hospital",
   h("p", "It may take over a quarter of one hospital's patients. Check that it names those who have opted out, and not those who have not."));

@@ -92,6 +92,10 @@ function confirmation({ listed, joined, left, reach, why_drafted, needs_replace,
   const [kind, label] = !joined ? ["primary", "Take the list"]
     : needs_approval ? ["primary", `Send ${plural(joined, "patient")} for approval`]
       : ["danger", reach.held ? `Erase ${plural(reach.held, "patient")}` : `Erase ${plural(joined, "id")} that nobody holds`];
+  const onclick = attempt(message, () => {
+    if (reach.trouble && !isChecked.checked) throw new Error("the list was not taken; mend it and review it again, or tick the box if you have checked its ids");
+    return take(isChecked.checked);
+  });
   return h("section.card.stack", { "aria-label": "How the list differs" },
     h("div.tiles",
       tile("On the list", count(listed), "without repeats"),
@@ -109,7 +113,7 @@ function confirmation({ listed, joined, left, reach, why_drafted, needs_replace,
       paged(linked, LINKED_HEADINGS, linkedCells).element),
     Object.entries(systems).map(([system, ids]) => h("p.note", `${plural(ids, "new id")} taken for ${system === "shared" ? "numbers that all hospitals share" : `numbers of ${hospitalName(system)}`}.`)),
     unused_columns.length > 0 && h("p.note", `Columns not used: ${unused_columns.join(", ")}.`),
-    h("div.actions", h(`button.${kind}`, { onclick: attempt(message, () => take(isChecked.checked)) }, label)),
+    h("div.actions", h(`button.${kind}`, { onclick }, label)),
     message);
 }
 
@@ -134,9 +138,10 @@ async function showDepartures(name, mayErase) {
     await ask(route(name, "decisions"), { decision: "keep_erased", ids: departures.map(({ id }) => id) });
     await refresh();
   });
-  const standing = ({ not_erased, draft, never_held }) =>
+  const standing = ({ not_erased, draft, never_held, is_complete }) =>
     not_erased ? h("strong", draft ? "Not erased: waits in a draft" : "Not erased")
-      : never_held ? h("span.chip.warn.outlined", "Nobody held this identifier") : h("span.chip", "Erasure requested");
+      : never_held ? h("span.chip.warn.outlined", "Nobody held this identifier")
+        : is_complete ? h("span.chip.good", "Erased") : h("span.chip", "Erasure requested");
   const row = (departure) => [
     departure.not_erased ? "None yet" : link(departure.id),
     patientIds.get(departure.id) ?? "",

@@ -80,6 +80,7 @@ export function requestsPage(signal) {
     tiles,
     addenda,
     h("section.card", h("div.toolbar", h("form", { role: "search", onsubmit }, words, h("button", "Search")), exporter("/v1/erasures/export", "erasures", message)), message, list),
+    h("p.note", h("a", { href: "#erase/retention" }, "The limit on the age of stays, and its certificates")),
   ];
 }
 

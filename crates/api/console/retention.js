@@ -3,12 +3,14 @@
 import { callout, count, download, h, moment, paged, plural, show } from "./dom.js";
 import { draftLink } from "./draft.js";
 import { person } from "./erasure.js";
+import { hasRole } from "./sign-in.js";
 import { ask, attempt, keepFresh, request } from "./site.js";
 
 const CERTIFICATES_PER_REQUEST = 32;
 const DRAFTS_SHOWN = 5;
 
-export function retentionPage(signal) {
+export function retentionPage(signal, caller) {
+  const mayErase = hasRole(caller, "erase");
   const [standing, result, history] = [h("div.stack.narrow"), h("div.stack.narrow"), h("div")];
   const message = h("p.error", { role: "alert" });
   const years = h("input", { id: "years", type: "number", min: 1, max: 255, required: true });
@@ -16,10 +18,10 @@ export function retentionPage(signal) {
     draw(await ask("/v1/retention/limit", limit));
     result.replaceChildren();
   };
-  const lift = attempt(message, () => change({ years: null }));
+  const lift = mayErase && attempt(message, () => change({ years: null }));
   let batchCount = 0;
-  function draw({ limit, batches, waiting = [] }) {
-    show(standing, describe(limit, lift), waiting.length > 0 && waitingBatches(waiting));
+  function draw({ limit, batches, waiting = [], stays_waiting }) {
+    show(standing, describe(limit, lift), waiting.length > 0 && waitingBatches(waiting, stays_waiting));
     // Drawing the table again would turn it back to its first page.
     if (batches.length === batchCount) return;
     batchCount = batches.length;
@@ -35,11 +37,11 @@ export function retentionPage(signal) {
   return [
     h("div.heading", h("h1", "How long stays are kept")),
     standing,
-    h("form.card.narrow", { onsubmit, oninput: () => result.replaceChildren() },
+    mayErase && h("form.card.narrow", { onsubmit, oninput: () => result.replaceChildren() },
       h("label", { for: "years" }, "Years after admission"), years, message,
       h("div.actions", h("button.primary", "Review"), h("span.note", "Nothing is erased until you confirm."))),
     result, history,
-  ];
+  ].filter(Boolean);
 }
 
 function describe(limit, lift) {
@@ -49,12 +51,11 @@ function describe(limit, lift) {
     limit.is_suspended && callout("warn", "No stay is leaving",
       h("p", "A batch's draft was cancelled, or the audit trail may have lost a later change of the limit. Set it again, or lift it.")),
     limit.awaits_approval && !limit.is_suspended && h("p", "No stay leaves before a second person has approved a batch."),
-    h("div.actions", h("button", { "data-key": "lift", onclick: lift }, "Lift the limit"), h("span.note", "That also withdraws any batch that waits for a second person.")),
+    lift && h("div.actions", h("button", { "data-key": "lift", onclick: lift }, "Lift the limit"), h("span.note", "That also withdraws any batch that waits for a second person.")),
   ];
 }
 
-function waitingBatches(waiting) {
-  const stays = waiting.reduce((sum, { named }) => sum + named, 0);
+function waitingBatches(waiting, stays) {
   return callout("warn", "Waiting for a second person",
     h("p", `Still held: ${plural(stays, "stay")} past the limit. Ask a colleague who may erase to approve them under `, h("a", { href: "#drafts" }, "Drafts"), "."),
     h("div.actions", waiting.slice(0, DRAFTS_SHOWN).map(({ id }) => draftLink(id)), waiting.length > DRAFTS_SHOWN && `and ${waiting.length - DRAFTS_SHOWN} more`));

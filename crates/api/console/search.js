@@ -5,7 +5,7 @@ import { draftLink } from "./draft.js";
 import { link } from "./erasure.js";
 import { ask } from "./site.js";
 
-export const MATCHED_BY = { patient: "The patient's id", reference: "The case reference", request_id: "The request's own id" };
+export const MATCHED_BY = { patient: "The patient's id", reference: "The case reference", request_id: "The request's own id", encounter_id: "The encounter's id" };
 
 const DRAFTS_SHOWN = 10;
 
@@ -44,6 +44,7 @@ export function nothingFound(found) {
     return ["No erasure has been requested for a patient with that id, or under that reference.",
       isInDoubt(found) && [" If you meant a request's own id, open ", erasures.map((id) => [link(id), " "])]];
   }
-  return ["No erasure has been requested under that id or reference. A reference is known only at the hospital that took the request.",
+  return ["No erasure has been requested under that id or reference. A reference or an encounter's id is known only at the hospital that took the request, " +
+    "and a stay that went with its whole patient is found only by the patient's id.",
     not_a_patient_id && ` It cannot be a patient's id: ${not_a_patient_id}.`];
 }

@@ -34,7 +34,7 @@ function waitFor(look, signal = new AbortController().signal) {
 /** Resolves to the caller, once somebody is signed in. `refusal` is what ended the last session, and `hasList` says that the page keeps a list. */
 export async function signedIn(main, { refusal, hasList } = {}) {
   const failure = REFUSALS.get(new URLSearchParams(location.search).get("refused"));
-  history.replaceState(null, "", location.pathname + location.hash);
+  history.replaceState(history.state, "", location.pathname + location.hash);
   const { provider, caller } = await waitFor(async () => {
     const provider = await ask("/console/provider");
     // Asking with nothing to show would put a refusal in the audit trail at every visit.
