@@ -5,6 +5,7 @@ Iterating over a string gives its letters, and over a frame or a dictionary its 
 
 from collections.abc import Iterable, Mapping, Sequence
 from datetime import date
+from decimal import Decimal
 from typing import Any, TypeVar
 
 Item = TypeVar("Item")
@@ -30,17 +31,19 @@ def listed_ids(ids: Iterable[str], name: str) -> list[str]:
 
 
 def plain(value: Any) -> Any:
-    """A cell of a frame as a value of Python's own. NaN, NaT and NA are None."""
-    if type(value).__name__ == "NAType" or value != value:  # noqa: PLR0124
+    """A cell of a frame as a value of Python's own. NaN, NaT, NA and a masked value are None."""
+    if type(value).__name__ in ("NAType", "MaskedConstant") or value != value:  # noqa: PLR0124
         return None
     # NumPy would give a bare count of nanoseconds for these.
     if type(value).__name__ in ("datetime64", "timedelta64"):
         return str(value)
+    if isinstance(value, Decimal):
+        return int(value) if value.is_finite() and value == int(value) else float(value)
     return value.item() if hasattr(value, "item") else value
 
 
 def stated(value: Any) -> Any:
-    """A field of a chart as JSON has it."""
+    """A field of a chart or of an hour as JSON has it."""
     value = plain(value)
     if isinstance(value, date):
         return value.isoformat()

@@ -153,7 +153,6 @@ async fn status_of(app: &App) -> Result<Status> {
         checkpoint_bytes: engine.checkpoint_bytes,
         hubs_voting: status.hubs_voting,
         lease_ms: status.lease_ms,
-        alert_threshold: Some(app.site.config().alert_threshold()),
         leader: status.leader.map(|hub| format!("hub-{hub}")),
         refusal: status.refusal.map(|refusal| refusal.to_string()),
         trouble,
@@ -306,8 +305,6 @@ pub async fn scrape(State(app): State<App>) -> Result<Scrape> {
         "Records fed to the learner",
         status.rows_trained,
     );
-    scrape.certificates(config.tls.expires_at(), None);
-    app.drift.report(&mut scrape, &app.columns);
     scrape.requests(&app.requests);
     Ok(scrape)
 }
