@@ -1,12 +1,13 @@
 """The status, the certificate, the printed page and the audit name the same holders, however late each turns up."""
 
 import json
+import subprocess
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 import pytest
-from federation import Federation, eventually
+from federation import TAMSIN, Federation, eventually
 from federation import tamsin as run
 from test_misleading_lists import command
 
@@ -89,6 +90,17 @@ def test_a_certificate_passes_only_if_every_member_has_confirmed_whom_it_held(fe
     for site in "site-1", "site-2":
         command("remove", net.folder / site, "site-3", "--yes")
     eventually(lambda: verify()[0] == 0)
+
+
+def test_an_audits_report_is_on_the_disk_before_it_is_named(federation: Make, tmp_path: Path) -> None:
+    net = federation(1).start()
+    net.load("site-1", ["anna"])
+    net.settle()
+    report, trace = tmp_path / "reports/report.json", tmp_path / "trace"
+    report.parent.mkdir()
+    audit = [TAMSIN, "audit", net.folder / "site-1", "--report", report]
+    subprocess.run(["strace", "-f", "-y", "-e", "trace=fsync", "-o", trace, *audit], check=True, capture_output=True)
+    assert all(f"<{path}>" in trace.read_text() for path in (report, report.parent))
 
 
 def test_naming_the_known_patients_leaves_a_line(federation: Make) -> None:

@@ -358,7 +358,10 @@ class Clients(Federation):
             done = tamsin("verify", file, "--trust", self.dir / "trust.json")
             summary = json.loads(text)["content"]["summary"]
             is_open = any(late["state"] != "complete" for late in summary.get("addenda", []))
-            falls_short = bool(summary.get("identifiers_remain") or summary.get("unsure_sites") or is_open)
+            evidence = json.loads(text)["content"]["evidence"]
+            removed = {record["decision"]["proposal"]["change"].get("remove") for record in evidence["membership"] if "decision" in record}
+            silent = {site for site, roster in enumerate(evidence["rosters"], 1) if "silent" in roster["word"]}
+            falls_short = bool(summary.get("identifiers_remain") or summary.get("unsure_sites") or is_open or silent - removed)
             self.note("verify", id=id, forged=forged, falls_short=falls_short, exit=done.returncode, said=(done.stdout + done.stderr)[-300:] * (not forged and done.returncode != 0))
 
     def read_trail(self, site):
