@@ -352,7 +352,7 @@ def test_only_what_was_shown_is_erased_and_the_rest_can_be_checked(page, local):
     shoot(page, "draft-changed")
     local.kill("site-3")
     press(page, "button", "Approve and erase 2 identifiers")
-    expect(dialog).to_contain_text("Approved: 1 request accepted")
+    expect(dialog).to_contain_text("Approved: 2 requests accepted")
     page.keyboard.press("Escape")
     expect(page.get_by_text("Out of use, but a linked id is still being erased")).to_be_visible()
     local.start("site-3")
@@ -472,7 +472,7 @@ def test_sign_in_follows_roles_and_revocation(page, federation):
     shoot(page, "sign-in")
 
     sign_in(page, net, make("audit"))
-    expect(page.get_by_role("link")).to_have_text(
+    expect(page.get_by_role("navigation").get_by_role("link")).to_have_text(
         ["Requests", "Drafts", "Registries", "Audit trail", "Network"]
     )
     tamsin("token", "revoke", net.folder / "site-1", "audit")

@@ -350,6 +350,8 @@ def test_asking_again_takes_an_earlier_erasure_of_a_stay_to_the_predecessor(tmp_
         net.start().launch("site-3")
         net.settle("site-2")
         assert net.persist("site-1", "/v1/status")["records"] == 2
+        (earlier,) = net.persist("site-2", "/v1/erasures")["erasures"]
+        assert (earlier["state"], earlier["unsure_sites"]) == ("complete", ["site-1"])
         request = ["erase", net.folder / "site-3", "anna", "--stay", "V-7781", "--yes"]
         command(*request)
         eventually(lambda: net.persist("site-1", "/v1/status")["records"] == 1)

@@ -47,7 +47,9 @@ fn check_against(reference: &str, ids: &[PatientId], are_few: bool) -> Result<St
             TELLING_ID_BYTES.. if is_only_in_dates(&lowercase, &value) => false,
             TELLING_ID_BYTES.. => lowercase.contains(&value),
             SHORT_ID_BYTES => lowercase.match_indices(&value).any(stands_out),
-            SHORTEST_ID_BYTES.. if are_few && value.contains(is_digit) => {
+            SHORTEST_ID_BYTES..
+                if are_few && value.contains(is_digit) && !is_year_of_case(&lowercase, &value) =>
+            {
                 lowercase.match_indices(&value).any(stands_out)
             }
             _ => lowercase == value,
@@ -59,6 +61,13 @@ fn check_against(reference: &str, ids: &[PatientId], are_few: bool) -> Result<St
         );
     }
     Ok(reference.into())
+}
+
+/// Whether `id` could be the year in a `reference` that has another number too.
+fn is_year_of_case(reference: &str, id: &str) -> bool {
+    let mut numbers = reference.split(|c: char| !c.is_ascii_digit());
+    id.parse().is_ok_and(|year| (2000..2100).contains(&year))
+        && numbers.any(|number| !number.is_empty() && number != id)
 }
 
 /// Whether `id` is in `reference` only as a part of a date such as 20270108. A long list of six-digit

@@ -1,4 +1,4 @@
-"""Under release d5d8d780, a successor has erased a stay that its old site has too. After the upgrade that erasure is still complete, and the old site still has the stay.
+"""Under release d5d8d780, a successor has erased a stay that its old site has too. After the upgrade that erasure names the old site as unsure, but that site keeps the stay until somebody asks for it again.
 
 It breaks promise 83 with 9.
 The cause is that the two sites hash the encounter's id with different secrets, and neither has kept the id (crates/unlearn/src/aliases.rs).

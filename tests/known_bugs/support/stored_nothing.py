@@ -28,7 +28,7 @@ def waiting_load(c: Cluster) -> Iterator[Future[Reply]]:
         need(load.result().status != 200, "set-up: the load was not refused")
 
 
-def outcome_after_restart(*, is_rebooted: bool, is_refused_first: bool) -> str:
+def outcome_after_restart(*, is_rebooted: bool, is_refused_first: bool, restarts_hub: bool = False) -> str:
     """The outcome of Anna's erasure, which is asked for while site-1 is down."""
     c = Cluster(3)
     with waiting_load(c) as load:
@@ -40,6 +40,9 @@ def outcome_after_restart(*, is_rebooted: bool, is_refused_first: bool) -> str:
         c.kill("site-1")
     if is_rebooted:
         reboot(c, "site-1")
+    if restarts_hub:
+        c.kill("hub-1")
+        c.start("hub-1")
     c.start(*({"site-2", "site-3"} - set(c.running)))
     (erasure,) = erase(c, "site-2", "anna", wait="accepted")
     c.start("site-1")

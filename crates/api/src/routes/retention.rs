@@ -54,7 +54,7 @@ fn overview(app: &App) -> Retention {
         .iter()
         .flat_map(|(_, list)| list.patients.all());
     Retention {
-        stays_waiting: app.site.engine().count_stored_stays(stays),
+        stays_waiting: (waiting.len() > 0).then(|| app.site.engine().count_stored_stays(stays)),
         limit: app.office.retention_limit(),
         batches: app.office.batches(),
         waiting: waiting

@@ -109,6 +109,6 @@ pub struct Retention {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub waiting: Vec<super::Draft>,
     /// How many of their stays are still held. The others have been erased meanwhile, alone or with their patients.
-    #[serde(default)]
-    pub stays_waiting: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stays_waiting: Option<u64>,
 }

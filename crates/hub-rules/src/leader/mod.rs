@@ -4,6 +4,7 @@
 mod announce;
 mod bulk;
 mod counts;
+mod cut_off_loads;
 mod gathering;
 mod meanwhile;
 mod next_entry;
@@ -93,6 +94,7 @@ pub(super) struct LeaderState {
     pub(super) gathering: Gathering,
     pub(super) keeping: Keeping,
     confirmations: Confirmations,
+    cut_off_loads: cut_off_loads::CutOffLoads,
     /// The queries that wait for the keepers to reach a new leader. See [`counts`].
     waiting_counts: Vec<(LinkId, CallId, Query)>,
     naming: Naming,
@@ -153,6 +155,7 @@ impl LeaderState {
             gathering: Gathering::default(),
             keeping: Keeping::new(state, now, settings.receipt_key, precautions),
             confirmations: Confirmations::default(),
+            cut_off_loads: Default::default(),
             waiting_counts: Vec::new(),
             naming: Naming::new(&precautions.fail_together),
             taken_back: HashSet::new(),
@@ -225,6 +228,10 @@ impl LeaderState {
 
     pub(super) fn forget(&mut self, link: LinkId) {
         self.applicants.remove(&link);
+        if let Some(site) = self.site_at(link) {
+            let is_withheld = |call| self.confirmations.withholds(link, call);
+            self.cut_off_loads.end_session(site, is_withheld);
+        }
         self.confirmations.forget(link);
         self.preambles.remove(&link);
         if let Some(site) = self.sites.remove(&link) {

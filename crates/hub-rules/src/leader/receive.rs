@@ -238,6 +238,7 @@ impl LeaderState {
             }
             ToHub::Call(id, call) => {
                 self.gathering.note_call(now);
+                self.cut_off_loads.note_call(state, site, id, &call);
                 if !session.calls.push(now, id, call) {
                     let busy = Reply::Unavailable("the hub is overloaded".into());
                     outputs.push(Output::Send(session.link, ToSite::Reply(id, busy)));

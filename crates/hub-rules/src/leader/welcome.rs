@@ -77,7 +77,11 @@ impl LeaderState {
             roster,
             omitted,
             set_aside: state.set_aside_at(site),
-            stored_nothing: state.owed_claims_of_nothing(site),
+            stored_nothing: [
+                &state.owed_claims_of_nothing(site),
+                self.cut_off_loads.unwritten(state, site),
+            ]
+            .concat(),
             last_run: state.member(site).and_then(|member| member.last_run),
             quotas_used_up: self.quotas.used_up(site),
             reprieves: reprieves.collect(),

@@ -1,6 +1,6 @@
 //! Holds each reply back until a quorum of the keepers has saved what it reports.
 
-use tamsin_protocol::{Millis, Reach, Reply, SiteId, ToSite, time_for_list};
+use tamsin_protocol::{CallId, Millis, Reach, Reply, SiteId, ToSite, time_for_list};
 use tamsin_state::State;
 
 use super::keeping::{Keeping, Mark};
@@ -173,6 +173,12 @@ impl Confirmations {
                 }
             }
         }
+    }
+
+    /// Whether the reply to `call` is being held back.
+    pub(crate) fn withholds(&self, link: LinkId, call: CallId) -> bool {
+        let mut own = self.held.iter().filter(|held| held.link == link);
+        own.any(|held| matches!(held.message, ToSite::Reply(id, _) if id == call))
     }
 
     pub(crate) fn forget(&mut self, link: LinkId) {

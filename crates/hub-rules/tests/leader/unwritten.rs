@@ -1,9 +1,10 @@
 //! A site that has restarted disowns an enrolment only if no load can have written under it.
 
 use tamsin_protocol::*;
-use tamsin_site_rules::{Disk, Memory, Output, Unwritten};
+use tamsin_site_rules::{ClientRequest, Disk, Memory, Outcome, Output, Unwritten};
 
 use crate::losses::{SECRET, WithThePatient, holder, one_row};
+use crate::real_site::RealSite;
 use crate::script::*;
 
 const LAST_RUN: u64 = 77;
@@ -68,4 +69,58 @@ fn records_on_the_disk_or_in_the_ledger_overrule_what_the_last_process_knew() {
     assert!(!disowns(false, &WithThePatient, |_| ()));
     let confirmed = (PATIENT, RosterStatus::Held(Some(one_row().seal(&SECRET))));
     assert!(!disowns(false, &Empty, |welcome| welcome.roster = vec![confirmed]));
+}
+
+/// Has the holder begin a first load of the patient while the other keepers are silent, and gives what
+/// its next welcome says that it never stored.
+fn told_after(then: impl Fn(&mut Script, &mut RealSite)) -> Vec<Pseudonym> {
+    let mut script = Script::founded(3);
+    script.pass(1_000, &[1, 2, 3]);
+    let mut site = RealSite::remembering(&script, HOLDER);
+    site.connect(&mut script);
+    while site.step(&mut script) {}
+    script.stalled.extend([2, 3]);
+    load(&mut script, &mut site);
+    then(&mut script, &mut site);
+    script.hub.disconnect(HOLDER.into());
+    script.said.clear();
+    script.hello(HOLDER, 0, None);
+    let welcome = script.said.drain(..).find_map(|said| match said {
+        (HOLDER, ToSite::Welcome(welcome)) => Some(welcome),
+        _ => None,
+    });
+    welcome.unwrap().stored_nothing
+}
+
+fn load(script: &mut Script, site: &mut RealSite) {
+    (site.rules).submit(script.now, ClientRequest::Enrol(vec![PATIENT]));
+    site.rules.advance(script.now, &Empty);
+    while site.step(script) {}
+}
+
+#[test]
+fn the_leader_tells_a_site_of_a_load_that_it_never_let_through() {
+    assert_eq!(told_after(|_, _| ()), [PATIENT]);
+}
+
+#[test]
+fn it_says_nothing_once_any_try_may_have_been_let_through() {
+    let keepers_return = |script: &mut Script, site: &mut RealSite| {
+        script.stalled.clear();
+        (2..=3).for_each(|keeper| script.hello(keeper, 0, None));
+        script.pass(1_000, &[2, 3]);
+        while site.step(script) {}
+        assert!(matches!(
+            site.outcomes.last(),
+            Some((_, Outcome::Enrolled(_)))
+        ));
+    };
+    assert_eq!(told_after(keepers_return), []);
+    let tries_again = |script: &mut Script, site: &mut RealSite| {
+        site.connect(script);
+        while site.step(script) {}
+        load(script, site);
+        keepers_return(script, site);
+    };
+    assert_eq!(told_after(tries_again), []);
 }

@@ -65,11 +65,18 @@ impl Certificate {
             )
         });
         let unsure = &self.summary.unsure_sites;
+        let advice = match self.summary.id.is_stay() {
+            true => {
+                " An earlier release did not erase a stay at a hospital's old site. If that is the \
+                     one named here, ask for the stay again."
+            }
+            false => "",
+        };
         let unsure = (!unsure.is_empty()).then(|| {
             format!(
                 "{} had lost records and could not say whose, or held some that an earlier release \
                  may have stored under a wrong spelling of their id. If the patient's turn up there, \
-                 they are erased under an addendum.",
+                 they are erased under an addendum.{advice}",
                 unsure.join(", ")
             )
         });

@@ -3,7 +3,7 @@
 pub(crate) mod timeline;
 
 use serde::{Deserialize, Serialize};
-use tamsin_protocol::{Header, Vocabulary};
+use tamsin_protocol::{Header, LogIndex, Vocabulary};
 use tamsin_tables::{List, tables};
 use tamsin_transparency::{Hash, Tree};
 
@@ -12,6 +12,8 @@ use self::timeline::Timeline;
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Log {
     vocabulary: Vocabulary,
+    /// How many entries were written under the first vocabulary, once another has followed it.
+    first_entries: Option<u64>,
     tree: Tree,
     times_ms: List<u64>,
     /// Each log index at which [`Header::rosters`] changed, and to what.
@@ -25,6 +27,7 @@ impl Log {
     pub(crate) fn new() -> Self {
         Self {
             vocabulary: Vocabulary::FIRST,
+            first_entries: None,
             tree: Tree::default(),
             times_ms: List::default(),
             rosters_roots: List::default(),
@@ -44,7 +47,15 @@ impl Log {
 
     /// Goes over to `vocabulary`, and returns the one before it.
     pub(crate) fn take_up(&mut self, vocabulary: Vocabulary) -> Vocabulary {
+        if vocabulary > Vocabulary::FIRST {
+            self.first_entries.get_or_insert(self.tree.len());
+        }
         std::mem::replace(&mut self.vocabulary, vocabulary)
+    }
+
+    /// Whether the entry at `log_index` was written under the first vocabulary, which has been left since.
+    pub(crate) fn is_of_first_vocabulary(&self, log_index: LogIndex) -> bool {
+        self.first_entries.is_some_and(|count| log_index <= count)
     }
 
     pub(crate) fn vocabulary(&self) -> Vocabulary {

@@ -183,7 +183,7 @@ fn print(
     {
         println!("No stay leaves before a second person has approved a batch.");
     }
-    if !waiting.is_empty() {
+    if let Some(stays_waiting) = stays_waiting {
         let drafts = Vec::from_iter(waiting.iter().map(|draft| format!("draft {}", draft.id)));
         println!(
             "{stays_waiting} stays are still held, and wait for a second person as {}.",

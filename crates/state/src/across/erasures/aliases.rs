@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use tamsin_protocol::{Position, Pseudonym, Vocabulary};
+use tamsin_protocol::{Position, Pseudonym, SiteId, Vocabulary};
 
 use crate::State;
 use crate::erasures::late_holdings::Moment;
@@ -50,6 +50,35 @@ impl State {
         let comes_first =
             |other| self.erasures.unresolved(other).is_some() && rank(other) < rank(id);
         id.is_stay() && self.stay_and_aliases(id).into_iter().any(comes_first)
+    }
+
+    /// The predecessors that may still have a `stay` whose erasure is complete. The first releases did not ask
+    /// them, and kept no id from which an alias could be made, so only another request can.
+    pub(crate) fn unasked_predecessors(&self, stay: Pseudonym) -> Vec<SiteId> {
+        let own = stay.is_stay().then(|| self.erasures.get(stay)).flatten();
+        let own =
+            own.filter(|it| it.completed != 0 && self.log.is_of_first_vocabulary(it.accepted));
+        let Some(own) = own else {
+            return Vec::new();
+        };
+        let range = stay.patient_and_stays();
+        let has_patient = |site| {
+            let listed = self
+                .member(site)
+                .and_then(|it| it.roster.starting_at(range.start().0).next());
+            let patient = listed.map(Pseudonym).filter(|id| range.contains(id));
+            patient.is_some_and(|id| self.erasures.waiting_for(id).any(|holder| holder == site))
+        };
+        let was_asked = |site| {
+            self.erasures
+                .addenda
+                .of(stay)
+                .any(|(late, _)| late.site == site)
+        };
+        let predecessors = self.federation.governance().predecessors_of(own.asked_at);
+        predecessors
+            .filter(|&site| has_patient(site) && !was_asked(site))
+            .collect()
     }
 
     /// Gives a stay an addendum for each predecessor whose alias, among these `ids`, only a later request named.

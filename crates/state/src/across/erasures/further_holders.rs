@@ -85,12 +85,12 @@ impl State {
                     || self.returned_steps(id).purged_ms.is_some())
     }
 
-    /// The holders of `id` that have purged it in no history.
+    /// The holders of `id` that have yet to purge it. A request that has come back from a lost ledger has
+    /// none, since the addenda that it caused come back too, and a recovery must add no others.
     fn unpurged_holders(&self, id: Pseudonym) -> impl Iterator<Item = (SiteId, Pseudonym)> {
-        let has_purged = move |site| {
-            self.erasures.first_attestation(site, id).is_some() || self.had_purged(id, site)
-        };
-        let holders = self.erasures.is_assigned(id).then(|| self.holders_of(id));
+        let has_purged = move |site| self.erasures.first_attestation(site, id).is_some();
+        let is_new = self.erasures.get(id).is_some_and(|own| !own.restored);
+        let holders = (is_new && self.erasures.is_assigned(id)).then(|| self.holders_of(id));
         let unpurged = holders
             .into_iter()
             .flatten()

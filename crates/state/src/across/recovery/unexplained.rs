@@ -63,6 +63,7 @@ impl State {
                     .chain([asked_at])
             };
             sites.retain(|&site| hospital().any(|own| own == site));
+            sites.extend(self.unasked_predecessors(id));
         }
         sites
     }
