@@ -43,7 +43,7 @@ def test_python_approves_what_was_shown_and_names_each_draft_that_has_changed(
         admin.approve_drafts(shown)
     assert (list(refusal.value.reasons), len(refusal.value.erasures)) == (
         [shown[1]["id"]],
-        519,
+        519 + 1,  # One draft has two identifiers.
     )
     admin.wait(refusal.value.erasures)
     admin.cancel_drafts(admin.drafts())

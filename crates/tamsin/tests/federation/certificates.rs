@@ -159,9 +159,10 @@ async fn a_silent_holder_withholds_the_certificate_and_a_silent_bystander_is_nam
 
     let without = certificate(cluster.site(2), id).await?;
     let verdict = verify(&cluster, &without, &[]);
-    assert!(verdict.status.success(), "{verdict:?}");
+    assert_eq!(verdict.status.code(), Some(4), "{verdict:?}");
     assert!(String::from_utf8(verdict.stdout)?.contains("site-3 did not answer"));
-    assert!(!verify(&cluster, &without, &["--strict"]).status.success());
+    let strict = verify(&cluster, &without, &["--strict"]);
+    assert_eq!(strict.status.code(), Some(1));
 
     // A hub that has restarted has only its archive to go by.
     cluster.kill("hub-1");

@@ -364,7 +364,7 @@ async fn a_long_list_waits_for_a_second_person_even_in_parts() -> Result<()> {
     let waiting = retry(PATIENCE, || ann.drafts()).await?;
     assert_eq!(waiting[0].approved_by.as_deref(), Some("bob"));
     assert_eq!(ann.cancel_draft(&id).await.unwrap_err().status(), Some(409));
-    let approve = format!("drafts approve site-1 {id} --token-file bob.token");
+    let approve = format!("drafts approve site-1 {id} --token-file bob.token --allow-unmatched");
     tamsin(cluster.dir(), &approve).succeeds();
     let erasure = ann.find(&list).await?.remove(2).unwrap();
     let people = [erasure.requested_by, erasure.approved_by].map(Option::unwrap);
