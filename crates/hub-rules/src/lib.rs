@@ -49,6 +49,8 @@ mod session;
 mod settings;
 mod shelf;
 mod slots;
+#[cfg(test)]
+mod small_histories;
 mod stay_transfer;
 mod trail_checking;
 mod vacancy;
