@@ -1,10 +1,10 @@
 //! Which of the requests that this site took has caused an erasure. The others only asked again.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use itertools::Itertools;
 use tamsin_client::shapes::{IDS_MAX, Request, Timestamp};
-use tamsin_office::Patients;
+use tamsin_office::{Patients, in_file_order};
 use tamsin_protocol::{Asker, ErasureStatus, LogIndex, Pseudonym, WaitingLink};
 
 use crate::app::App;
@@ -35,6 +35,25 @@ pub fn cause_of(app: &App, status: &ErasureStatus) -> Option<Request> {
     let may_be_repeat =
         first.requested_at > accepted_at && app.office.may_lack_request(asked_for, accepted_at);
     (!may_be_repeat).then_some(first)
+}
+
+/// Those of `ids` that this site has already acknowledged under this case, or to this sender if there is none.
+pub fn repeated(
+    app: &App,
+    who: &str,
+    reference: Option<&str>,
+    ids: &[Pseudonym],
+) -> HashSet<Pseudonym> {
+    let is_same = |earlier: &Request| {
+        let is_same_case = match reference {
+            Some(_) => earlier.reference.as_deref() == reference,
+            None => earlier.requested_by == who,
+        };
+        is_same_case && !app.office.is_noted_as_unconfirmed(earlier)
+    };
+    let ids = in_file_order(ids.iter().copied());
+    ids.filter(|&id| app.office.requests(id).iter().any(is_same))
+        .collect()
 }
 
 /// The erasures of all the identifiers of some erased persons.

@@ -14,6 +14,7 @@ mod deposits;
 mod error;
 mod extract;
 mod fetches;
+mod grounds;
 mod hospitals;
 mod hub;
 mod lane;

@@ -34,6 +34,8 @@ impl Counter {
         for (&id, person) in asked.iter().zip(persons) {
             if self.reach.add_id(person) {
                 charts.push(id);
+                // These would leave the model too.
+                charts.extend(&person.waiting);
                 charts.extend(person.linked.iter().map(|(other, _)| other.pseudonym));
             }
         }

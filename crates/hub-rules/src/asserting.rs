@@ -68,9 +68,10 @@ impl<'a> EntryBuilder<'a> {
             return Err(refusal);
         }
         self.name_drafts(reply.asserted.iter().copied().collect(), position_before);
+        let identities = self.identities();
         for assertion in charts {
             let chart = assertion.chart.identifier.pseudonym;
-            reply.links.extend(self.questions_about(chart));
+            reply.links.extend(identities.questions_about(chart));
         }
         Ok(reply)
     }
@@ -145,9 +146,10 @@ impl<'a> EntryBuilder<'a> {
             let before = earlier.remove(&number);
             let is_former = asserted.relation == Relation::Former;
             let are_both_erased = is_erased && self.is_erased(number);
-            // What an erased chart had lost before anybody heard of it needs no draft.
-            let is_carried_word_due =
-                number != chart && !(are_both_erased || is_erased && is_former);
+            // An erased chart's new number leads to the drafts of that number, and to no erasure.
+            let is_unknown = || attempt.graph.get(ends(chart, number)).is_none();
+            let is_new = number != chart && before.is_none() && (!are_both_erased || is_unknown());
+            let is_carried_word_due = number != chart && (is_new || !are_both_erased);
             let known = before.map(|before| before.traits).unwrap_or_default();
             let traits = match is_erased && (known.stated() != 0 || !is_carried_word_due) {
                 true => traits_after_erasure(chart, known, asserted.traits),
@@ -156,12 +158,12 @@ impl<'a> EntryBuilder<'a> {
             let relation = asserted.relation;
             let was_carried = before.is_some_and(|before| before.relation != Relation::Former);
             // An erased chart's versions are ordered and corrected like any other's, or an old one could
-            // lead to a stranger. Between erased identifiers, only the chart's time and what is taken back
-            // are kept. A number that came back would change what their requests had crossed.
+            // lead to a stranger. Between erased identifiers, only the chart's time, what is new and what is
+            // taken back are kept. A number that came back would change what their requests had crossed.
             let is_dating = number == chart && assertion.updated_s.is_some();
             let takes_back = was_carried
                 && before.is_some_and(|it| relation > it.relation || traits != it.traits);
-            if are_both_erased && !is_dating && !takes_back {
+            if are_both_erased && !is_new && !is_dating && !takes_back {
                 continue;
             }
             let own_charts = || attempt.graph.charts_at(number, hospital);
@@ -192,7 +194,7 @@ impl<'a> EntryBuilder<'a> {
             note(attempt, number, before, evidence);
             if is_carried_word_due {
                 let word = self.carried_word(sender, [&assertion.chart, asserted], position);
-                gained.extend((!was_carried).then_some(number));
+                gained.extend((is_new || !was_carried && !is_former).then_some(number));
                 let pair = attempt.graph.pair(word.ends).without_question();
                 // A pair without words can be barred only by an audit trail. The word then leads to a draft.
                 if pair.carried().is_none() && (pair.words().is_empty() || !pair.bars(word)) {

@@ -33,6 +33,7 @@ pub(super) struct LinkReply {
     pub(super) withdrawn: Vec<usize>,
     pub(super) still_linked: Vec<usize>,
     pub(super) crowded: Vec<usize>,
+    pub(super) wider: Vec<(usize, Pseudonym)>,
     /// The pairs that have what its charts assert. It keeps their receipts too.
     pub(super) asserted: Vec<[Pseudonym; 2]>,
     /// Whether it withdrew them.

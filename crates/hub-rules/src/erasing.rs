@@ -193,7 +193,7 @@ impl EntryBuilder<'_> {
             };
             match self.unwritten_request(&batch, order.pseudonym).or(written) {
                 Some(earlier) => {
-                    if order.approves.is_none() {
+                    if order.approves.is_none() && !(order.is_repeat && earlier.asked) {
                         named_again.push((order, !earlier.asked));
                     }
                     batch.ask_by_name(earlier);
@@ -234,7 +234,7 @@ impl EntryBuilder<'_> {
                         self.take_aliases(&mut batch, order, request);
                         continue;
                     }
-                    if is_alone {
+                    if is_alone && !self.links.has_past(order.pseudonym) {
                         continue;
                     }
                     // Only the receipt of a linked request keeps its drafts through a lost ledger.
@@ -272,8 +272,8 @@ impl EntryBuilder<'_> {
             .into_iter()
             .filter(|_| links_before.may_have_numbers())
         {
-            let (name, is_request) = (order.requester, order.approves.is_none());
-            self.question_carriers(Author { site, name }, order.pseudonym, &person, is_request);
+            let name = order.requester;
+            self.question_carriers(Author { site, name }, order.pseudonym, &person);
         }
         for (order, is_first_time) in named_again {
             let name = order.requester;
@@ -503,7 +503,7 @@ impl EntryBuilder<'_> {
                 _ = self.commit(None, erasure.taken_at, batch, self.state.epoch() > 0);
                 // Charts may have come while the request was lost or held back.
                 let (site, name) = (erasure.asked_at, erasure.requester.unwrap_or_default());
-                self.question_carriers(Author { site, name }, pseudonym, &person, false);
+                self.question_carriers(Author { site, name }, pseudonym, &person);
                 self.name_idle_numbers(&person);
                 self.name_drafts_around(&erased);
             } else {

@@ -23,6 +23,14 @@ pub(super) struct Sender {
     pub(super) is_limited: bool,
 }
 
+impl Sender {
+    /// Whether its `link` can put a chart beside an erased one with no draft. All that an index links to an erased
+    /// chart's number waits with that number.
+    pub(super) fn may_leave_carriers(self, link: &PatientLink) -> bool {
+        self.is_limited || link.late
+    }
+}
+
 impl EntryBuilder<'_> {
     /// Whether the list of `word` is the limited sender's own. That covers every limited caller at its
     /// hospital, so that a token can be replaced. Earlier releases marked no list as limited, so

@@ -271,10 +271,14 @@ impl<'a> EntryBuilder<'a> {
             return refuse(row, LinkRefusal::TooMany);
         }
         self.commit_links(quotas, sender.author.site, attempt, purpose)?;
-        if sender.is_limited {
-            self.question_late_carriers(&reply.links);
-        }
+        let links = reply.links.iter().copied();
+        self.question_late_carriers(
+            &links
+                .filter(|link| sender.may_leave_carriers(link))
+                .collect_vec(),
+        );
         self.report_drafts_by_numbers(sender, &mut reply);
+        reply.wider = self.wider_than_listed(sender, lists);
         Ok(reply)
     }
 
@@ -429,6 +433,28 @@ impl<'a> EntryBuilder<'a> {
             }
         }
         rows
+    }
+
+    /// The rows that other links join to further identifiers, each with the least identifier of that person. Two rows
+    /// that their sender takes for two people then have the same one. A feed's rows say nothing of who is not who.
+    pub(super) fn wider_than_listed(
+        &self,
+        sender: Sender,
+        lists: &[Vec<Identifier>],
+    ) -> Vec<(usize, Pseudonym)> {
+        let identities = self.identities();
+        let wider = |(row, list): (usize, &Vec<Identifier>)| {
+            let is_listed = |id| list.iter().any(|end| end.pseudonym == id);
+            let ids = || list.iter().map(|end| end.pseudonym);
+            ids()
+                .flat_map(|id| self.links.neighbours(id))
+                .find(|&id| !is_listed(id))?;
+            let person = identities.stated_with(ids().find(|&id| !self.is_erased(id))?);
+            person.iter().find(|&&id| !is_listed(id))?;
+            Some((row, *person.first()?))
+        };
+        let rows = lists.iter().enumerate().filter(|_| !sender.is_limited);
+        rows.filter_map(wider).collect()
     }
 
     /// Whether `author` has withdrawn all of `links` after the entry at `since`. An erasure may come

@@ -120,7 +120,9 @@ impl EntryBuilder<'_> {
                 _ => change.pseudonyms(),
             },
             Call::Erase(orders) => orders.iter().map(|order| order.pseudonym).collect(),
-            Call::Query(Query::Preview(ids) | Query::PreviewApprovals(ids)) => ids.clone(),
+            Call::Query(
+                Query::Preview(ids) | Query::PreviewApprovals(ids) | Query::Namesakes(ids),
+            ) => ids.clone(),
             Call::Query(Query::Withdrawn(pairs)) => pairs.concat(),
             _ => return true,
         })
@@ -154,7 +156,7 @@ impl EntryBuilder<'_> {
     /// Returns whether the entry had room for all of `rows`.
     fn write_rows(&mut self, mut rows: impl Iterator<Item = Position>) -> bool {
         let (mut attempt, mut written) = (self.attempt(), Vec::new());
-        let mut of_feeds = Vec::new();
+        let mut to_question = Vec::new();
         let has_all = rows.all(|position| {
             if self.long.rows.contains(&position) {
                 return true;
@@ -177,8 +179,13 @@ impl EntryBuilder<'_> {
                 // The only refusal is of a pair that is full, whose ends the row joins by other pairs.
                 _ => _ = self.link_row(&mut attempt, &mut reply, row, links),
             }
-            if terms.is_limited && terms.state != LinkState::Withdrawn {
-                of_feeds.extend(reply.links);
+            if terms.state != LinkState::Withdrawn {
+                to_question.extend(
+                    reply
+                        .links
+                        .into_iter()
+                        .filter(|link| row.sender.may_leave_carriers(link)),
+                );
             }
             self.long.pairs += LinkChange::links_in(&list).max(1);
             self.long.rows.insert(position);
@@ -187,7 +194,7 @@ impl EntryBuilder<'_> {
         });
         if !written.is_empty() {
             self.add_attempt(attempt);
-            self.question_late_carriers(&of_feeds);
+            self.question_late_carriers(&to_question);
             self.events.push(Event::RowsWritten(written));
         }
         has_all
@@ -217,6 +224,7 @@ impl EntryBuilder<'_> {
             reply.still_linked = self.still_linked(sender, lists.iter().map(Vec::as_slice));
         } else {
             self.report_drafts_by_numbers(sender, &mut reply);
+            reply.wider = self.wider_than_listed(sender, lists);
         }
         reply
     }

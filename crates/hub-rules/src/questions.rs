@@ -1,17 +1,14 @@
-//! Drafts for the charts that share a number with an erased person, and that the erasure has not reached.
-//!
-//! A pair is a draft while exactly one of its ends is erased. That shows no other carrier of a number
-//! that nobody has requested, and none whose draft was cancelled in another patient's erasure.
-//! So the leader pairs each such chart with the erased one, in a [question](LinkState::Questioned).
+//! Writing down the [questions](Rivals) about charts that share a number with an erased person, and opening
+//! cancelled drafts for a number's true owner.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use itertools::{Itertools, iproduct};
+use itertools::Itertools;
 use tamsin_protocol::{
-    Author, CARRIERS_MAX, LinkState, ListMark, PairRemark, PatientLink, Pseudonym, Relation,
-    Remark, Reply, encoded_bytes,
+    Author, LinkState, ListMark, PairRemark, PatientLink, Pseudonym, Relation, Remark, Reply,
+    encoded_bytes,
 };
-use tamsin_state::{Pair, ends};
+use tamsin_state::{Rivals, ends};
 
 use super::entry_builder::{EntryBuilder, LinkReply, Outcome, over_quota};
 use super::limited_linking::Sender;
@@ -21,39 +18,7 @@ use super::quota::{Purpose, Quotas};
 /// hospitals fit into it.
 const LATE_DRAFTS_BYTES_MAX: usize = 4 << 20;
 
-/// One entry looks behind this many drafts of earlier releases.
-const EARLIER_DRAFTS_AN_ENTRY: usize = 512;
-
-/// Two charts that have one number, of which only one is erased.
-pub(super) struct Rivals {
-    number: Pseudonym,
-    /// The word on the erased chart's pair with the number.
-    erased: PatientLink,
-    /// The word on the other chart's pair with the number.
-    spared: PatientLink,
-    /// Whether more than [`CARRIERS_MAX`] charts have the number.
-    is_placeholder: bool,
-}
-
-impl Rivals {
-    /// The erased chart, and then the spared one.
-    fn charts(&self) -> [Pseudonym; 2] {
-        [self.erased, self.spared].map(|word| word.other_end(self.number).pseudonym)
-    }
-}
-
 impl EntryBuilder<'_> {
-    /// The word by which `chart` has `number`, which is its own or a feed's link.
-    fn carried(&self, chart: Pseudonym, number: Pseudonym) -> Option<PatientLink> {
-        let pair = self.links.pair(ends(chart, number));
-        // Whatever an index has linked to the number waits with it, in the number's own draft.
-        let linked = || {
-            pair.lists()
-                .find(|word| !word.is_suggestion() && !pair.has_full_link())
-        };
-        pair.carried().or_else(linked).filter(|_| chart != number)
-    }
-
     /// Every chart that has ever had `number`.
     fn charts_with(&self, number: Pseudonym) -> impl Iterator<Item = Pseudonym> {
         self.identities().charts_with(number).into_iter()
@@ -71,56 +36,24 @@ impl EntryBuilder<'_> {
         charts.filter(is_spared).count()
     }
 
-    /// Pairs the word of an `erased` chart on `number` with each of the `spared` charts' words on it.
-    fn pair_up(
-        &self,
-        number: Pseudonym,
-        erased: Option<PatientLink>,
-        spared: impl Iterator<Item = PatientLink>,
-    ) -> impl Iterator<Item = Rivals> {
-        let is_placeholder = self.links.neighbours(number).nth(CARRIERS_MAX).is_some();
-        let rivals = spared
-            .cartesian_product(erased)
-            .map(move |(spared, erased)| Rivals {
-                number,
-                erased,
-                spared,
-                is_placeholder,
-            });
-        rivals.filter(|rivals| !self.is_one_draft_enough(rivals))
-    }
-
     /// Gives a draft to each other chart with a number of `person`, whom the erasure of `asked` takes.
     pub(super) fn question_carriers(
         &mut self,
         author: Author,
         asked: Pseudonym,
         person: &BTreeSet<Pseudonym>,
-        is_request: bool,
     ) {
-        let identities = self.identities();
-        // If the request is held back, only a question on the chart that was asked for shows at once.
-        let charts = person.iter().sorted_by_key(|&&chart| chart != asked);
-        let carried = charts.flat_map(|&chart| iproduct!([chart], identities.numbers_of(chart)));
-        let spared =
-            carried.filter(|&(_, number)| !person.contains(&number) && !self.is_erased(number));
-        let mut rivals = Vec::new();
-        for (own, number) in spared.unique_by(|&(_, number)| number) {
-            let others = self
-                .charts_with(number)
-                .filter(|chart| !person.contains(chart));
-            let words = others.filter_map(|chart| self.carried(chart, number));
-            rivals.extend(self.pair_up(number, self.carried(own, number), words));
+        if self.links.may_have_numbers() {
+            let rivals = self.identities().rivals_of(asked, person);
+            self.draft_rivals(author, rivals);
         }
-        if is_request {
-            rivals.extend(self.parted_carriers(person));
-        }
-        self.draft_rivals(author, rivals);
     }
 
-    /// Gives a draft to each chart that these `words` from a feed or a recovery put beside an erased one.
+    /// Gives a draft to each chart that these `words` put beside an erased one.
     pub(super) fn question_late_carriers(&mut self, words: &[PatientLink]) {
-        if !self.state.has_waiting_pairs() && self.erasing.is_empty() {
+        let has_erased_end = |word: &PatientLink| word.ends.iter().any(|&end| self.is_erased(end));
+        let may_matter = self.state.has_waiting_pairs() || !self.erasing.is_empty();
+        if !self.links.may_have_numbers() || !may_matter && !words.iter().any(has_erased_end) {
             return;
         }
         let standing = words
@@ -131,29 +64,10 @@ impl EntryBuilder<'_> {
             [(one, (other, word.author)), (other, (one, word.author))]
         });
         for (number, charts) in ways.into_group_map().into_iter().sorted_by_key(|it| it.0) {
-            if self.links.neighbours(number).any(|id| self.is_erased(id)) {
-                let known = BTreeSet::from_iter(self.charts_with(number));
-                let newcomers = charts.iter().map(|it| it.0).filter(|id| known.contains(id));
-                let rivals = self.late_rivals(number, &newcomers.collect());
-                self.draft_rivals(charts[0].1, rivals);
-            }
+            let newcomers = charts.iter().map(|it| it.0).collect();
+            let rivals = self.identities().late_rivals(number, &newcomers);
+            self.draft_rivals(charts[0].1, rivals);
         }
-    }
-
-    /// Earlier releases kept a chart that a feed had linked to an erased chart's number in that number's
-    /// draft. This gives each its own, for the drafts from `start` on. Returns where to go on, if anywhere.
-    pub(super) fn question_behind_earlier_drafts(
-        &mut self,
-        start: [Pseudonym; 2],
-    ) -> Option<[Pseudonym; 2]> {
-        let state = self.state;
-        let mut pairs = state.earlier_drafts(start);
-        let step = pairs.by_ref().take(EARLIER_DRAFTS_AN_ENTRY);
-        let words = step.filter_map(|ends| self.links.get(ends));
-        let waiting = Vec::from_iter(words.filter(|&word| state.as_waiting(word).is_some()));
-        self.question_late_carriers(&waiting);
-        self.keep_drafts_with_records(waiting.iter().map(|word| word.ends));
-        pairs.next()
     }
 
     /// Has the `reply` to some links name the drafts that they cause by giving an erased chart's number
@@ -166,14 +80,15 @@ impl EntryBuilder<'_> {
         let identities = self.identities();
         for id in ids.into_iter().filter(|&id| !self.is_erased(id)) {
             if sender.is_limited {
-                reply.links.extend(self.questions_about(id));
+                reply.links.extend(identities.questions_about(id));
                 continue;
             }
             let erased = self.links.neighbours(id).filter(|&it| self.is_erased(it));
-            let charts = erased.filter(|&chart| identities.carries(chart, id));
-            reply
-                .links
-                .extend(charts.filter_map(|chart| self.carried(chart, id)));
+            let words = erased.filter_map(|chart| identities.word_on(chart, id));
+            let is_news = |word: &PatientLink| {
+                word.is_suggestion() || identities.carries(word.other_end(id).pseudonym, id)
+            };
+            reply.links.extend(words.filter(is_news));
         }
     }
 
@@ -189,11 +104,11 @@ impl EntryBuilder<'_> {
                 if self.links.neighbours(number).any(|id| self.is_erased(id))
                     && self.links.pair(ends(chart, number)).has_link()
                 {
-                    rivals.extend(self.late_rivals(number, &[chart].into()));
+                    rivals.extend(self.identities().rivals_of_enrolled(number, chart));
                 }
             }
         }
-        rivals
+        rivals.into_iter().unique_by(Rivals::ends).collect()
     }
 
     /// Makes the drafts that are due because the charts in `newcomers` have gained these numbers. Their
@@ -206,7 +121,10 @@ impl EntryBuilder<'_> {
     ) -> Outcome {
         let mut bytes = 0;
         for (number, charts) in newcomers {
-            let (before, rivals) = (self.events.len(), self.late_rivals(number, &charts));
+            let (before, rivals) = (
+                self.events.len(),
+                self.identities().late_rivals(number, &charts),
+            );
             self.draft_rivals(author, rivals);
             bytes += self.events[before..]
                 .iter()
@@ -224,141 +142,15 @@ impl EntryBuilder<'_> {
         }
     }
 
-    /// The rivals that arise as `newcomers` gain `number`. A newcomer may be the erased chart or the
-    /// spared one.
-    fn late_rivals(&self, number: Pseudonym, newcomers: &BTreeSet<Pseudonym>) -> Vec<Rivals> {
-        let erased = self
-            .links
-            .neighbours(number)
-            .filter(|&chart| self.is_erased(chart));
-        let mut rivals = Vec::new();
-        for erased in erased.filter(|&chart| self.identities().carries(chart, number)) {
-            // The pairs of an erased number are drafts themselves.
-            if self.is_erased(number) || !self.state.held_back(&[number]).is_empty() {
-                break;
-            }
-            let others = match newcomers.contains(&erased) {
-                true => self.charts_with(number).collect(),
-                false => newcomers.clone(),
-            };
-            let words = others
-                .into_iter()
-                .filter_map(|chart| self.carried(chart, number));
-            rivals.extend(self.pair_up(number, self.carried(erased, number), words));
-        }
-        rivals
-    }
-
-    /// The questions in which `chart` waits.
-    pub(super) fn questions_about(&self, chart: Pseudonym) -> impl Iterator<Item = PatientLink> {
-        let others = self.links.neighbours(chart);
-        let erased = others.filter(move |&other| self.is_erased(other) && !self.is_erased(chart));
-        erased.filter_map(move |other| {
-            let pair = self.links.pair(ends(chart, other));
-            pair.lists().find(|word| word.list == ListMark::QUESTION)
-        })
-    }
-
-    /// Thousands of charts may have one placeholder, and a draft for every two of them would fill the
-    /// ledger. So a chart that waits because of it gets a further draft only for a likely match.
-    fn is_one_draft_enough(&self, rivals: &Rivals) -> bool {
-        let ([erased, spared], number) = (rivals.charts(), rivals.number);
-        let is_of_number = |question: PatientLink| {
-            let earlier = question.other_end(spared).pseudonym;
-            self.links.get(ends(earlier, number)).is_some()
-        };
-        let dated_traits = |chart| {
-            let said = self.links.said_of(chart, number).into_iter();
-            said.map(|carrier| carrier.evidence.traits)
-                .filter(|traits| traits.has_birth_date())
-        };
-        rivals.is_placeholder
-            && self.questions_about(spared).any(is_of_number)
-            && iproduct!(dated_traits(erased), dated_traits(spared))
-                .all(|(one, other)| one.contradict(other))
-    }
-
-    /// Gives each spared chart a draft, unless it has had one for the same number and the same erased
-    /// person. The draft is also shown at the site that sent the chart.
+    /// Gives each spared chart a draft.
     pub(super) fn draft_rivals(&mut self, author: Author, all: Vec<Rivals>) {
-        let (mut remarks, mut words) = (Vec::new(), Vec::new());
-        let (mut persons, mut drafted) = (BTreeMap::new(), BTreeSet::new());
-        for rivals in all {
-            let ([erased, spared], number) = (rivals.charts(), rivals.number);
-            let person = persons
-                .entry(erased)
-                .or_insert_with(|| self.links.walk(erased, |_, to| self.is_erased(to)));
-            let was_asked = |&member: &Pseudonym| {
-                self.has_had_draft(spared, member) && self.links.get(ends(member, number)).is_some()
-            };
-            let is_settled = self.is_erased(spared)
-                || person.iter().any(was_asked)
-                || self.is_one_draft_enough(&rivals);
-            if is_settled || !drafted.insert((spared, person.first().copied())) {
-                continue;
-            }
-            let charts = [rivals.erased, rivals.spared].map(|word| word.other_end(number));
-            for link @ PatientLink { ends, .. } in self.links_in(&charts, author) {
-                let (state, list) = (LinkState::Questioned, ListMark::QUESTION);
-                let site = rivals.spared.author.site;
-                let remark = Remark::Repeated {
-                    list: list.hash,
-                    site,
-                };
-                remarks.push(PairRemark { ends, remark });
-                words.push(PatientLink {
-                    state,
-                    list,
-                    // A request that is held back may have yet to erase either chart.
-                    late: true,
-                    ..link
-                });
-            }
-        }
+        let questions = all
+            .iter()
+            .map(|rivals| rivals.question(author, self.next_position()));
+        let (remarks, words): (_, Vec<_>) = questions.unzip();
         if !words.is_empty() {
             self.restore_links(remarks, words);
         }
-    }
-
-    /// Whether `chart` waits in a draft with `erased`, or an officer has cancelled such a draft. A link
-    /// that was taken back before the erasure has put no question to anybody.
-    fn has_had_draft(&self, chart: Pseudonym, erased: Pseudonym) -> bool {
-        let pair = self.links.pair(ends(chart, erased));
-        let is_decision = |word| self.is_decision(&pair, word, erased);
-        pair.standing().next().is_some() || pair.words().iter().any(is_decision)
-    }
-
-    /// Whether `word` is an officer's cancellation of a draft that the erasure of `erased` had left.
-    fn is_decision(&self, pair: &Pair, word: &PatientLink, erased: Pseudonym) -> bool {
-        let erasure = self.state.erasures().get(erased);
-        let follows_erasure = erasure.is_some_and(|it| it.position.precedes(word.position));
-        word.state == LinkState::Cancelled
-            && (word.list == ListMark::QUESTION || follows_erasure && !pair.is_limited(word))
-    }
-
-    /// `person` has just been erased at their own request. If one of their numbers was erased for
-    /// another patient, cancelled drafts may have parted them from the other charts with that
-    /// number. Those may well be this patient's, so each gets a draft of its own.
-    fn parted_carriers(&self, person: &BTreeSet<Pseudonym>) -> Vec<Rivals> {
-        let charts = person.iter().filter(|id| self.erasing.contains_key(id));
-        let numbers = charts.flat_map(|&chart| {
-            self.links
-                .numbers_of(chart)
-                .map(move |number| (chart, number))
-        });
-        let mut spared = Vec::new();
-        for (chart, number) in
-            numbers.filter(|&(_, number)| self.state.erasures().get(number).is_some())
-        {
-            let word_of = |chart| {
-                let word = self.links.get(ends(chart, number));
-                word.filter(|word| word.state != LinkState::Withdrawn)
-            };
-            let others = self.charts_with(number).filter_map(word_of);
-            let rivals = self.pair_up(number, word_of(chart), others);
-            spared.extend(rivals.filter(|rivals| !rivals.erased.holds() || !rivals.spared.holds()));
-        }
-        spared
     }
 
     /// Whether `number` is erased only because a clerk has copied it onto a chart of the erased person.
@@ -389,13 +181,13 @@ impl EntryBuilder<'_> {
             let pair = self.links.pair(ends(chart, number));
             let is_of_link = pair.evidence().next().is_none();
             let word = pair.summary().filter(|_| is_of_link)?;
-            self.is_decision(&pair, &word, number).then_some(word)
+            self.identities().is_decision(&word, number).then_some(word)
         };
         let parted = self.state.links().parted_from(number);
         parted.filter_map(cancellation).collect()
     }
 
-    /// Somebody asks for a number that is erased already, perhaps at another patient's request. A chart
+    /// Somebody makes a new request for a number that is erased already, perhaps at another patient's request. A chart
     /// whose draft was cancelled is not that patient's, but may well be this one's, so its draft opens
     /// again. A chart that has lost the number is asked about only the first time.
     pub(super) fn reopen_drafts_of(

@@ -70,7 +70,9 @@ impl Question {
         match &self.query {
             Query::Erasures { pseudonyms, .. }
             | Query::Preview(pseudonyms)
-            | Query::PreviewApprovals(pseudonyms) => pseudonyms.len(),
+            | Query::PreviewApprovals(pseudonyms)
+            | Query::Namesakes(pseudonyms) => pseudonyms.len(),
+            Query::Grounds(pairs) => pairs.len(),
             _ => 0,
         }
     }
@@ -88,6 +90,8 @@ impl Question {
             Query::PreviewApprovals(waiting) => {
                 Answer::Preview(state.previews_of_approvals(waiting), Vec::new())
             }
+            Query::Grounds(pairs) => Answer::Grounds(state.grounds(pairs)),
+            Query::Namesakes(patients) => Answer::Namesakes(state.namesakes(self.site, patients)),
             _ => unreachable!("no other query names patients"),
         }
     }
@@ -103,9 +107,11 @@ impl Question {
         let overview = || rules.overview(clock::now(), clock::wall_ms());
         let drafts = |links| Some(Answer::Drafts(state.dated(links, clock::wall_ms())));
         let answer = match &self.query {
-            Query::Erasures { .. } | Query::Preview(_) | Query::PreviewApprovals(_) => {
-                Ok(Some(self.look_patients_up(state)))
-            }
+            Query::Erasures { .. }
+            | Query::Preview(_)
+            | Query::PreviewApprovals(_)
+            | Query::Grounds(_)
+            | Query::Namesakes(_) => Ok(Some(self.look_patients_up(state))),
             &Query::LinksOfDraft(id) | &Query::Drafts(Some(id)) if state.is_draft_id_reused(id) => {
                 let reason = "this draft is getting a new id; list the drafts again";
                 return Reply::Unavailable(reason.into());

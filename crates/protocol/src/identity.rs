@@ -196,6 +196,40 @@ impl WaitingLink {
     }
 }
 
+/// What the ledger knows of why an identifier waits in a draft.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grounds {
+    /// What connects it with the erased person.
+    pub tie: Tie,
+    /// Whether that was said only after the request.
+    pub came_late: bool,
+    /// Whether its chart and the erased person's differ in sex, in date of birth and in order of birth.
+    pub differences: [bool; 3],
+    /// Whether it has the date of birth of one of the erased person's charts.
+    pub agrees: bool,
+    /// Whether its hospital has another chart with the number, or of that person, and has not merged the two.
+    pub is_second_chart: bool,
+    /// Whether another chart that has or had the number contradicts it.
+    pub is_contested: bool,
+}
+
+/// What connects a waiting identifier with an erased person. Each tag is the [system](Identifier::system) of a number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Tie {
+    /// Somebody has linked the two.
+    Link,
+    /// Their hospital has merged them.
+    Merge,
+    /// Its chart has a number of the person's.
+    Number(Tag),
+    /// That was so, until one of the charts lost the number.
+    FormerNumber(Tag),
+    /// It is itself a number that is or was on the person's chart.
+    OnChart(Tag),
+    /// It was in a draft before an upgrade, by a way that the rules no longer follow.
+    Earlier,
+}
+
 /// Who and what caused the erasure of an identifier. It is written with the request and kept in its
 /// receipt, and is no part of a certificate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -218,6 +252,8 @@ pub struct ErasureOrder {
     pub approves: Option<Box<PatientLink>>,
     /// See [`Origin::requester`].
     pub requester: Tag,
+    /// Whether it only repeats a request that was made before. It then opens no cancelled draft.
+    pub is_repeat: bool,
 }
 
 impl From<Pseudonym> for ErasureOrder {
@@ -227,6 +263,7 @@ impl From<Pseudonym> for ErasureOrder {
             reviewed: None,
             approves: None,
             requester: Tag::default(),
+            is_repeat: false,
         }
     }
 }
@@ -337,8 +374,7 @@ impl LinkChange {
 pub struct Linked {
     /// The requests that this site opened earlier, for the late links among them.
     pub erasures: Vec<ErasureStatus>,
-    /// Those of the links that wait in drafts, or the late charts that carry a requested number and agree.
-    /// The sender of such a chart may approve its draft unseen, and so may a site that links two spellings.
+    /// Those of the links that wait in drafts. A site that has linked two spellings of one id may approve these.
     pub waiting: Vec<WaitingLink>,
     /// The lists that were skipped, because a link in them was withdrawn.
     pub withdrawn: Vec<usize>,
@@ -349,6 +385,8 @@ pub struct Linked {
     pub doubtful: Vec<WaitingLink>,
     /// The charts with a number that was left out, since too many of the hospital's charts carry it.
     pub crowded: Vec<usize>,
+    /// The lists that other links join to further identifiers, each with the least identifier of that person.
+    pub wider: Vec<(usize, Pseudonym)>,
 }
 
 /// Why a [`LinkChange`] or an [`ErasureOrder`] was refused.
@@ -395,7 +433,9 @@ pub struct Preview {
     pub linked: Vec<(Identifier, Author)>,
     /// How many identifiers the person has, counting those that are erased already.
     pub identifiers: u32,
-    /// How many hospitals hold any of them.
+    /// The identifiers with records that it would leave in drafts, and so take out of the model.
+    pub waiting: Vec<Pseudonym>,
+    /// How many hospitals hold any of the person's identifiers, or else any of those that would wait.
     pub holders: u32,
     /// Whether its erasure has been accepted already.
     pub erased: bool,

@@ -311,10 +311,11 @@ impl Call {
             | Self::Query(
                 Query::Holders(pseudonyms)
                 | Query::FormerHolders(pseudonyms)
+                | Query::Namesakes(pseudonyms)
                 | Query::Unclaimed(pseudonyms),
             ) => pseudonyms.len(),
             Self::CheckTrail(lines) => lines.iter().map(|line| line.deeds.len().max(1)).sum(),
-            Self::Query(Query::Withdrawn(pairs)) => 2 * pairs.len(),
+            Self::Query(Query::Withdrawn(pairs) | Query::Grounds(pairs)) => 2 * pairs.len(),
             Self::Link(change) => change.links(),
             Self::Confirm(seals) | Self::RestoreSeals(seals) => seals.len(),
             Self::NoteUnwritten(pseudonyms) => pseudonyms.len(),

@@ -10,8 +10,8 @@ use crate::overview::{Backlog, Bookmark, Feed, Keepers, Network, Received};
 use crate::sealing::{Sample, Sampling};
 use crate::trail::{DamagedDeposit, Deposit, Deposited, TrailPage, TrailPlace};
 use crate::{
-    Digest, ErasureStatus, LogIndex, Manifest, Millis, PatientLink, Position, Preview, Pseudonym,
-    Seal, SiteId, Stage, StatusList, Tag, WaitingLink,
+    Digest, ErasureStatus, Grounds, Identifier, LogIndex, Manifest, Millis, PatientLink, Position,
+    Preview, Pseudonym, Seal, SiteId, Stage, StatusList, Tag, WaitingLink,
 };
 
 /// How far a site has come with a candidate.
@@ -125,6 +125,10 @@ pub enum Query {
     FormerHolders(Vec<Pseudonym>),
     /// See `State::unclaimed` in `tamsin-state`.
     Unclaimed(Vec<Pseudonym>),
+    /// Why the second identifier of each pair waits in a draft of the first.
+    Grounds(Vec<[Pseudonym; 2]>),
+    /// See `State::namesakes` in `tamsin-state`.
+    Namesakes(Vec<Pseudonym>),
 }
 
 /// The proofs that a hub gives.
@@ -211,4 +215,8 @@ pub enum Answer {
     FormerHolders(Vec<(SiteId, Option<Seal>, Vec<Pseudonym>)>),
     /// Those numbers.
     Unclaimed(Vec<Pseudonym>),
+    /// In the order asked, and perhaps only for the first ones.
+    Grounds(Vec<Grounds>),
+    /// The same.
+    Namesakes(Vec<Vec<Identifier>>),
 }

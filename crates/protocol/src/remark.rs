@@ -97,7 +97,8 @@ pub enum Remark {
     Enrolled,
     /// A hospital has enrolled this end, and the other is erased. The pair is a draft even if a ledger that has
     /// lost entries lacks that hospital's roster. Such a ledger may lack the erasure too, and then erase this
-    /// end, so the remark must say which it is. This is of the third vocabulary.
+    /// end, so the remark must say which it is. This is of the third vocabulary. The fourth also notes it on the
+    /// drafts that it finds, so that none is lost for want of records.
     EnrolledEnd { is_lesser: bool },
 }
 

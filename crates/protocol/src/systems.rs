@@ -40,6 +40,9 @@ pub enum Meaning {
     /// A system that takes any value, and may number families or policies. Its numbers join no two
     /// charts until it is also declared as a [`Self::System`]. Charts name it by this tag.
     Unconfirmed(Tag),
+    /// Another hospital uses the system of this name and tag, so it numbers no hospital's own patients. This goes
+    /// with another declaration, and is of the fourth vocabulary.
+    Shared(Tag),
 }
 
 /// What a system's values look like. The default allows any.
@@ -146,6 +149,25 @@ impl Declarations {
         })
     }
 
+    /// Whether the system `name` is nobody's own: it was confirmed to name one person everywhere, or another
+    /// hospital uses it than the one that declared it.
+    pub fn is_shared(&self, name: &str) -> bool {
+        self.began_unconfirmed(name) && !self.joins_nobody(name)
+            || self
+                .meanings(name)
+                .any(|meaning| matches!(meaning, Meaning::Shared(_)))
+    }
+
+    /// The tags of those systems.
+    pub fn shared(&self) -> impl Iterator<Item = Tag> {
+        self.0.keys().filter_map(|known| match known.meaning {
+            Meaning::Unconfirmed(tag) | Meaning::Shared(tag) if self.is_shared(&known.name) => {
+                Some(tag)
+            }
+            _ => None,
+        })
+    }
+
     /// Why `by` may not add `new`. Hospitals' systems go by their permanent names here.
     pub fn objection(
         &self,
@@ -169,11 +191,17 @@ impl Declarations {
             .filter(|&(known, site)| site == by && !is_built_in(&known.name));
         let (unconfirmed, mut added): (Vec<_>, Vec<_>) =
             own.partition(|(known, _)| is_unconfirmed(known));
-        added.retain(|(known, _)| !self.began_unconfirmed(&known.name));
+        added.retain(|(known, _)| {
+            !self.began_unconfirmed(&known.name) && !matches!(known.meaning, Meaning::Shared(_))
+        });
         Some(match &new.meaning {
             _ if !new.is_well_named() => {
                 "a system's name is 1 to 128 ASCII characters without spaces or `|`"
             }
+            Meaning::Shared(_) if is_built_in(&new.name) || !is_system(&new.name) => {
+                "only a system that a hospital has added can become shared"
+            }
+            Meaning::Shared(_) if !self.is_shared(&new.name) => return None,
             Meaning::System(form) if *form == Form::default() && self.joins_nobody(&new.name) => {
                 return None;
             }

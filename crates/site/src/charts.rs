@@ -11,6 +11,17 @@ use crate::{Error, Site};
 pub struct Demographics([Option<String>; 5]);
 
 impl Demographics {
+    /// Whether the date of birth is the first day of 1970, which many programs write for want of one. It may be real,
+    /// so it must go on contradicting other dates, and yet it cannot show that two charts are one person's.
+    pub fn may_be_placeholder(&self) -> bool {
+        let [_sex, year, _month, day, _order] = &self.0;
+        let date = day.as_ref().or(year.as_ref()).map(String::as_str);
+        matches!(
+            date,
+            Some("1970-01-01" | "19700101" | "01/01/1970" | "01.01.1970")
+        )
+    }
+
     /// A date may lack its day, or its month too, and then contradicts no date that it covers. A
     /// placeholder is no date, and a date in another form contradicts every other text.
     /// A sex other than male or female counts as unstated.

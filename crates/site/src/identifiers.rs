@@ -133,6 +133,27 @@ impl Site {
         Ok(firsts.into_iter().find(is_anothers))
     }
 
+    /// Call it before this hospital's charts or records name `ids`. A system that another hospital has declared is
+    /// nobody's own from then on, or a number in it would pass for that hospital's word on its own patient.
+    pub async fn note_use(&self, ids: impl IntoIterator<Item = &PatientId>) -> Result<(), Error> {
+        let (systems, mut named) = (self.known_systems(), HashSet::new());
+        let mut foreign = BTreeSet::new();
+        for id in ids {
+            if named.insert(id.split().0) && systems.is_of_another_hospital(id) {
+                foreign.extend(systems.key(id).0.filter(|name| !is_built_in(name)));
+            }
+        }
+        for name in foreign {
+            let (name, meaning) = (name.into(), Meaning::Shared(Tag::default()));
+            match self.declare(Declaration { name, meaning }).await {
+                // It has become shared in another way meanwhile.
+                Ok(()) | Err(Error::Invalid(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
     /// The `pseudonyms` of `ids`, each with its system, which a link keeps.
     pub fn with_systems(&self, ids: &[PatientId], pseudonyms: Vec<Pseudonym>) -> Vec<Identifier> {
         let systems = self.known_systems();
@@ -178,7 +199,7 @@ impl Site {
                 &mut declaration.name
             }
             Meaning::SameAs(system) => system,
-            Meaning::Unconfirmed(tag) => {
+            Meaning::Unconfirmed(tag) | Meaning::Shared(tag) => {
                 *tag = self.config.pseudonym_key.tag(&declaration.name);
                 &mut declaration.name
             }

@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 
 use tamsin_protocol::{
-    Answer, CALL_PATIENTS_MAX, DRAFT_PAGE_LINKS, Identifier, LinkAction, LinkChange, LinkRefusal,
-    LinkState, Linked, PERSON_IDENTIFIERS_MAX, PatientLink, Position, Preview, Pseudonym, Query,
-    Reply, STEP_PAIRS, SiteId, Tag, WaitingLink,
+    Answer, CALL_PATIENTS_MAX, DRAFT_PAGE_LINKS, Grounds, Identifier, LinkAction, LinkChange,
+    LinkRefusal, LinkState, Linked, PERSON_IDENTIFIERS_MAX, PatientLink, Position, Preview,
+    Pseudonym, Query, Reply, STEP_PAIRS, SiteId, Tag, WaitingLink,
 };
 use tamsin_records::PatientId;
 use tamsin_site_rules::ClientRequest;
@@ -63,6 +63,9 @@ impl Site {
             all.erasures.extend(linked.erasures);
             all.waiting.extend(linked.waiting);
             all.doubtful.extend(linked.doubtful);
+            let wider = linked.wider.into_iter();
+            all.wider
+                .extend(wider.map(|(row, least)| (kept + row, least)));
             for (rows, more) in [
                 (&mut all.crowded, linked.crowded),
                 (&mut all.withdrawn, linked.withdrawn),
@@ -182,16 +185,53 @@ impl Site {
         Ok((all, unknown))
     }
 
-    /// Whether a link between each of these two would be skipped, because it was withdrawn.
-    pub async fn are_withdrawn(&self, pairs: &[[Pseudonym; 2]]) -> Result<Vec<bool>, Error> {
+    /// Why the second identifier of each pair waits in a draft of the first.
+    pub async fn grounds(&self, pairs: &[[Pseudonym; 2]]) -> Result<Vec<Grounds>, Error> {
+        let open = |answer| match answer {
+            Answer::Grounds(some) => Ok(some),
+            other => Err(other.into()),
+        };
+        self.ask_in_parts(pairs, Query::Grounds, open).await
+    }
+
+    /// For each patient, the other identifiers under which this hospital may send the same stays.
+    pub(crate) async fn namesakes(
+        &self,
+        patients: &[Pseudonym],
+    ) -> Result<Vec<Vec<Identifier>>, Error> {
+        let open = |answer| match answer {
+            Answer::Namesakes(some) => Ok(some),
+            other => Err(other.into()),
+        };
+        self.ask_in_parts(patients, Query::Namesakes, open).await
+    }
+
+    /// Asks about each of `items`, of which an answer may cover only the first ones.
+    async fn ask_in_parts<Item: Clone, Part>(
+        &self,
+        items: &[Item],
+        query: fn(Vec<Item>) -> Query,
+        open: fn(Answer) -> Result<Vec<Part>, Error>,
+    ) -> Result<Vec<Part>, Error> {
         let mut all = Vec::new();
-        for some in pairs.chunks(CALL_PATIENTS_MAX / 2) {
-            match self.ask(Query::Withdrawn(some.to_vec())).await? {
-                Answer::Withdrawn(answers) if answers.len() == some.len() => all.extend(answers),
-                other => return Err(other.into()),
+        while all.len() < items.len() {
+            let some = items[all.len()..].iter().take(CALL_PATIENTS_MAX / 2);
+            let part = open(self.ask(query(some.cloned().collect())).await?)?;
+            if part.is_empty() {
+                return Err(Error::unavailable("the hub has left a question unanswered"));
             }
+            all.extend(part);
         }
         Ok(all)
+    }
+
+    /// Whether a link between each of these two would be skipped, because it was withdrawn.
+    pub async fn are_withdrawn(&self, pairs: &[[Pseudonym; 2]]) -> Result<Vec<bool>, Error> {
+        let open = |answer| match answer {
+            Answer::Withdrawn(some) => Ok(some),
+            other => Err(other.into()),
+        };
+        self.ask_in_parts(pairs, Query::Withdrawn, open).await
     }
 
     pub(crate) async fn send_links(&self, change: LinkChange) -> Result<Linked, Error> {

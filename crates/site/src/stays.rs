@@ -140,7 +140,7 @@ impl Site {
             return Ok(vec![false; stays.len()]);
         }
         let distinct = Vec::from_iter(BTreeSet::from_iter(patients.iter().copied()));
-        let (persons, _) = self.preview(&distinct).await?;
+        let persons = self.namesakes(&distinct).await?;
         if self.engine.has_erased_stays() {
             self.ensure_former_secrets().await?;
         }
@@ -149,13 +149,13 @@ impl Site {
         let name = |(&patient, stay): (&Pseudonym, &Stay)| {
             let is_distinctive = Encounter::of(&stay.encounter).is_distinctive();
             let own_system = || systems.key(&stay.patient).0.map(|name| self.tag_of(name));
-            let linked = persons[&patient].linked.iter();
-            let alike = linked.filter(|(other, _)| {
+            let linked = persons[&patient].iter();
+            let alike = linked.filter(|other| {
                 is_distinctive || (are_whole && own_system() == Some(other.system))
             });
             NamedStay {
                 patient,
-                other_ids: alike.map(|(other, _)| other.pseudonym).collect(),
+                other_ids: alike.map(|other| other.pseudonym).collect(),
                 encounter: stay.encounter.clone(),
             }
         };

@@ -22,7 +22,8 @@ use erasures::late_holdings::Moment;
 pub use erasures::{Age, Erasure, ErasureKey, Erasures, Fence, OwedListing, STEP_ERASURES};
 use federation::Federation;
 pub use federation::member::Member;
-pub use identities::numbers::Reached;
+pub use identities::reach::Reached;
+pub use identities::rivals::Rivals;
 pub use identities::stated::Identities;
 use log::Log;
 use log::timeline::as_of;
@@ -97,6 +98,7 @@ impl State {
         let had_unsure_member = !self.unsure_members().is_empty();
         let named_drafts = self.names_drafts();
         let position_before = self.persons.last_position();
+        let shared_before = self.federation.shared_systems().len();
         // The root of all rosters is recomputed only when an event may have changed one.
         let mut rosters = self.log.header().map(|header| header.rosters);
         self.persons.set_aside.begin_entry();
@@ -116,6 +118,11 @@ impl State {
             self.apply_event(now, event);
             self.recovery.guards.note(log_index, event);
             self.note_unexplained(log_index, event);
+        }
+        if self.vocabulary() >= Vocabulary::FOURTH
+            && self.federation.shared_systems().len() != shared_before
+        {
+            self.reconsider_all();
         }
         self.find_ambiguous_draft_ids(log_index, &entry.events, named_drafts);
         self.settle_set_aside(log_index);
@@ -166,7 +173,7 @@ impl State {
             // The ledger's genesis overrules this hub's own settings.
             Event::Genesis(genesis) => *self = Self::new(genesis),
             Event::Lead { hub, .. } => self.recovery.note_leader(*hub),
-            Event::Vocabulary(vocabulary) => self.take_up(log_index, *vocabulary),
+            Event::Vocabulary(vocabulary) => self.take_up(now, *vocabulary),
             Event::LeaseSettled { changed_at } => self.settle_lease(*changed_at),
             Event::Describe { .. } | Event::Resign { .. } | Event::Unexplained { .. } => {}
             Event::UnexplainedNumbers { .. } | Event::Unsearched => {}
@@ -337,7 +344,7 @@ impl State {
         }
     }
 
-    fn take_up(&mut self, log_index: LogIndex, vocabulary: Vocabulary) {
+    fn take_up(&mut self, now: Moment, vocabulary: Vocabulary) {
         if self.log.vocabulary() == Vocabulary::FIRST {
             self.find_reused_draft_ids();
         }
@@ -350,7 +357,10 @@ impl State {
         }
         self.erasures.has_holds = vocabulary >= Vocabulary::SECOND;
         if before < Vocabulary::THIRD && vocabulary >= Vocabulary::THIRD {
-            self.stop_inferring(log_index);
+            self.stop_inferring(now.log_index);
+        }
+        if before < Vocabulary::FOURTH && vocabulary >= Vocabulary::FOURTH {
+            self.give_back_drafts(now);
         }
     }
 

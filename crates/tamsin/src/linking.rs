@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream};
-use tamsin_client::shapes::{IDS_MAX, LinkReply, Systems as KnownSystems};
+use tamsin_client::shapes::{IDS_MAX, LinkReply, Systems as KnownSystems, WiderRow};
 use tamsin_client::{Client, Error, retry_change};
 use tamsin_protocol::PERSON_IDENTIFIERS_MAX;
 use tamsin_protocol::systems::Meaning;
@@ -164,8 +164,44 @@ impl Links {
             total.drafts.extend(reply.drafts);
             let withdrawn = reply.withdrawn.iter().map(|row| batch.start as u64 + row);
             total.withdrawn.extend(withdrawn);
+            total
+                .wider
+                .extend(reply.wider.into_iter().map(|each| WiderRow {
+                    row: batch.start as u64 + each.row,
+                    ..each
+                }));
         }
         Ok(total)
+    }
+
+    /// The groups of people who are apart in the file, and one person in the ledger after it has given this `reply`.
+    pub async fn joined(&self, site: &Client, reply: &LinkReply) -> Result<Vec<Vec<&Person>>> {
+        let all = 0..self.len();
+        let wider = Vec::from_iter(
+            reply
+                .wider
+                .iter()
+                .filter_map(|each| self.at(&all, each.row)),
+        );
+        let names = match self.batches().len() {
+            1 => reply.wider.clone(),
+            // A person's name changes with its links, so those of several requests cannot be compared until all are in.
+            _ => {
+                let again = Self::new(wider.iter().copied().cloned().collect())?;
+                let mut names = again.send(site, false).await?.wider;
+                for each in &mut names {
+                    each.row = reply.wider[each.row as usize - 1].row;
+                }
+                names
+            }
+        };
+        let mut groups = BTreeMap::<String, Vec<&Person>>::new();
+        for WiderRow { row, person } in names {
+            groups.entry(person).or_default().extend(self.at(&all, row));
+        }
+        let mut groups = Vec::from_iter(groups.into_values().filter(|group| group.len() > 1));
+        groups.sort_by_key(|group| group[0].line);
+        Ok(groups)
     }
 
     /// The people whom `reply` says were not linked, because a link of theirs had been withdrawn.

@@ -10,15 +10,14 @@ use tamsin_client::shapes::{Chart, Charts, ChartsReply, Timestamp};
 use tamsin_node::access::Role;
 use tamsin_office::{Action, Event};
 use tamsin_protocol::{
-    Assertion, Identifier, LinkRefusal, PERSON_IDENTIFIERS_MAX, Relation, WaitingLink,
+    Assertion, Identifier, LinkRefusal, PERSON_IDENTIFIERS_MAX, Relation, Traits,
 };
 use tamsin_records::{NotAnId, PatientId};
 use tamsin_site::{Demographics, Error};
 use tokio::task::coop::consume_budget;
 
 use super::drafts;
-use super::erasures::receipt;
-use super::links::{counted_from_one, erase_late_ends, link_spellings};
+use super::links::{counted_from_one, link_spellings};
 use super::records::CLOCK_SLACK_MS;
 use crate::app::App;
 use crate::extract::{Check, Object, Params, Who, limit_ids};
@@ -35,9 +34,8 @@ const BIRTH_DATE_BYTES_MAX: usize = 128;
 /// not contradict each other. Every other chart with that number becomes a draft. No chart is refused
 /// for what other hospitals' charts carry. Hubs get only keyed hashes of the sex and the date of birth.
 ///
-/// A chart with a number that was requested earlier opens a new request if the number's carriers agree, and
-/// the caller may erase and needs no approval. Any other match with an erased person is a draft. The role `load` may name only this hospital's ids
-/// and shared numbers.
+/// A chart never erases anybody, whatever the caller's role. One that matches an erased person is a draft,
+/// and is out of the model until that is decided. The role `load` may name only this hospital's ids and shared numbers.
 #[utoipa::path(
     post, path = "/v1/charts", tag = "links", params(Check), request_body = Charts,
     responses(
@@ -70,25 +68,18 @@ pub async fn assert_charts(
     let (who, may_erase) = (&caller.name, caller.may(Role::Erase));
     app.site.ensure_spellings_are_known().await?;
     link_spellings(&app, who, may_erase, &ids).await?;
+    app.site.note_use(&ids).await?;
     let event = Event::new(Action::Linked, who).about(pseudonyms);
     app.office.record_if_room(event).await?;
-    let mut linked = app
+    let linked = app
         .site
         .assert_charts(who, is_limited(&caller), &assertions)
         .await?;
 
-    let mut waiting = [&linked.waiting[..], &linked.doubtful].concat();
+    let waiting = [&linked.waiting[..], &linked.doubtful].concat();
     if !waiting.is_empty() {
-        if may_erase {
-            linked
-                .erasures
-                .extend(erase_late_ends(&app, who, &mut linked.waiting).await?);
-            waiting = still_waiting(&app, waiting).await?;
-        }
-        if !waiting.is_empty() {
-            let event = Event::new(Action::LateLinkHeld, who).about(drafts::waiting_ends(&waiting));
-            app.office.record(event).await?;
-        }
+        let event = Event::new(Action::LateLinkHeld, who).about(drafts::waiting_ends(&waiting));
+        app.office.record(event).await?;
         drafts::refresh(&app).await;
     }
     let positions = waiting
@@ -97,7 +88,7 @@ pub async fn assert_charts(
         .sorted()
         .dedup();
     Ok(Json(ChartsReply {
-        erasures: linked.erasures.iter().map(receipt).collect(),
+        erasures: Vec::new(),
         drafts: positions.map(link_draft_id).collect(),
         withdrawn: counted_from_one(linked.withdrawn),
         crowded: counted_from_one(linked.crowded),
@@ -185,6 +176,10 @@ async fn assertions(
             let refusal = LinkRefusal::TooMany;
             return Err(Error::Link { row, refusal }.into());
         }
+        if demographics.may_be_placeholder() {
+            let disputed = Some(Traits::disputed(others[0].identifier.pseudonym));
+            (others.iter_mut()).for_each(|each| each.traits.0[Traits::YEAR] = disputed);
+        }
         let own = others.remove(0);
         if !seen.insert(own.identifier.pseudonym) {
             let rule = "an earlier row is the same chart; send all its numbers in one row".into();
@@ -206,13 +201,4 @@ async fn assertions(
         consume_budget().await;
     }
     Ok(assertions)
-}
-
-/// Those of `links` whose waiting ends the new requests have not erased.
-async fn still_waiting(app: &App, links: Vec<WaitingLink>) -> Result<Vec<WaitingLink>> {
-    let ends = links.iter().map(|each| each.waiting().pseudonym).collect();
-    let statuses = std::iter::zip(app.site.lookup(ends).await?, links);
-    Ok(Vec::from_iter(statuses.filter_map(|(status, link)| {
-        status.is_none().then_some(link)
-    })))
 }

@@ -22,6 +22,7 @@ use super::erasures::{Options, accepted, submit};
 use crate::admission::Pass;
 use crate::app::App;
 use crate::extract::{Named, Params, Who};
+use crate::grounds::Reasons;
 use crate::lane::ITEM_BYTES;
 use crate::problem::{Refusal, Result};
 use crate::review::{Names, Review, fingerprint, link_draft_id, link_position};
@@ -111,7 +112,8 @@ pub async fn draft(
     let (mut draft, review) = match link_position(&id) {
         Some(position) => {
             let links = app.site.waiting_links(Some(position)).await?;
-            let draft = of_links(&names, &links).ok_or(Error::UnknownDraft)?;
+            let mut draft = of_links(&names, &links).ok_or(Error::UnknownDraft)?;
+            draft.why_drafted = Some(Reasons::of(&app, &links).await?.tell(&links));
             (
                 draft,
                 Review::of_approval(&app, waiting_ends(&links)).await?,
@@ -632,13 +634,14 @@ async fn describe(app: &App, links: &[WaitingLink], with_reviews: bool) -> Resul
     let distinct = waiting_ends(links);
     let previews = app.site.preview_approvals(&distinct).await?;
     let previews: HashMap<_, _> = std::iter::zip(distinct, previews).collect();
-    let names = Names::new(app);
+    let (names, reasons) = (Names::new(app), Reasons::of(app, links).await?);
     let summary = |(links, waiting): (_, Vec<Pseudonym>)| {
         let own = waiting.iter().map(|id| previews[id].clone()).collect_vec();
         let (mut draft, review) = (
             of_links(&names, links)?,
             Review::from_previews(waiting, &own),
         );
+        draft.why_drafted = Some(reasons.tell(links));
         match with_reviews {
             true => add_review(&names, &mut draft, &review),
             false => draft.patients = review.patients().all().len() as u64,

@@ -7,7 +7,7 @@ use axum::extract::State;
 use axum::response::{IntoResponse, NoContent, Response};
 use itertools::{Either, Itertools, izip};
 use serde::Deserialize;
-use tamsin_client::shapes::{LinkCall, LinkReply, Links, WithdrawReply};
+use tamsin_client::shapes::{LinkCall, LinkReply, Links, WiderRow, WithdrawReply};
 use tamsin_node::access::{Caller, Role};
 use tamsin_office::{Action, Event};
 use tamsin_protocol::{
@@ -25,7 +25,7 @@ use crate::askers;
 use crate::extract::{Check, Object, Params, Who, limit_ids};
 use crate::own_hospital::{is_limited, require_own_ids};
 use crate::problem::{Refusal, Result};
-use crate::review::{Review, link_draft_id};
+use crate::review::{Review, fingerprint, link_draft_id};
 
 /// The leader does nothing else while it takes a call, and these links need not be made together.
 const SPELLINGS_A_CALL: usize = 10_000;
@@ -346,13 +346,17 @@ async fn send(
         erasures: erasures.iter().map(receipt).collect(),
         drafts: positions.map(link_draft_id).collect(),
         withdrawn: counted_from_one(linked.withdrawn),
+        wider: Vec::from_iter(linked.wider.into_iter().map(|(row, least)| WiderRow {
+            row: row as u64 + 1,
+            person: fingerprint(&[least]),
+        })),
     })
 }
 
-/// Approves the drafts of the late links among `waiting` in the name of their sender, and takes them
-/// out, unless the sender would need a second person. A link that an officer's review left out was
+/// Approves the drafts of the late links between two spellings among `waiting` in the name of their sender, and
+/// takes them out, unless the sender would need a second person. A link that an officer's review left out was
 /// not late, and goes on waiting for an officer.
-pub(super) async fn erase_late_ends(
+async fn erase_late_ends(
     app: &App,
     who: &str,
     waiting: &mut Vec<WaitingLink>,

@@ -84,6 +84,7 @@ pub async fn preview(
                         .map(|each| names.describe(each))
                         .collect(),
                     drafts: person.drafts.into_iter().map(link_draft_id).collect(),
+                    would_wait: Some(person.waiting.len() as u32).filter(|&count| count > 0),
                     hospitals: person.holders,
                     records: engine.records(id),
                     all_stays_erased: emptied.contains(&id),

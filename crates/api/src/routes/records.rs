@@ -176,6 +176,8 @@ async fn store(
     mode: LoadMode,
     as_of: AsOf,
 ) -> Result<LoadCounts> {
+    let ids = batch.stays.iter().map(|stay| &stay.patient);
+    app.site.note_use(ids).await?;
     if app.site.config().padded_id_width > 0 || app.site.config().rewritten_ids {
         let patients = std::iter::zip(&batch.stays, &pseudonyms);
         let new = patients.filter(|&(_, &patient)| app.site.engine().records(patient) == 0);

@@ -17,7 +17,7 @@ pub struct Links {
 /// What came of the links that were not simply made.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct LinkReply {
-    /// The requests that links to erased people opened, since the caller may erase.
+    /// The requests by which this hospital has already approved the drafts of these links.
     pub erasures: Vec<Receipt>,
     /// The ids of the drafts in which other such links wait. Nothing in a draft is erased or
     /// suppressed until the privacy office approves it.
@@ -25,6 +25,19 @@ pub struct LinkReply {
     /// The rows, counted from 1, that were NOT linked, because a link between two of their ids has
     /// been withdrawn. Send them with `?restore=true` to overrule that.
     pub withdrawn: Vec<u64>,
+    /// The rows that other links or merges join to further ids. If two rows that you take for two people have the
+    /// same `person`, a request for either would erase both. The role `load` is told none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub wider: Vec<WiderRow>,
+}
+
+/// A row of links whose person has more ids than the row.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct WiderRow {
+    /// Counted from 1.
+    pub row: u64,
+    /// Stands for that person, until its links change.
+    pub person: String,
 }
 
 /// What is left after links were withdrawn.
@@ -82,7 +95,7 @@ pub struct Chart {
 /// What came of the charts that were not simply noted. Rows are counted from 1.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ChartsReply {
-    /// The requests that were opened for charts of erased people, since the caller may erase.
+    /// Always empty, since a chart erases nobody.
     pub erasures: Vec<Receipt>,
     /// The ids of the drafts in which other charts wait that share a number with an erased person.
     pub drafts: Vec<String>,

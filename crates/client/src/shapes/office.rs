@@ -133,7 +133,7 @@ pub struct Draft {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(format = Date)]
     pub admitted_before: Option<String>,
-    /// Present if it waits because its registry's list would erase much of a hospital, and says how much.
+    /// Why it waits, in words. A link's draft always has this, and a list's if its registry's list would erase much of a hospital.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub why_drafted: Option<String>,
     /// How many of a list's patients are held, and each hospital's share. Only when one draft is asked for.

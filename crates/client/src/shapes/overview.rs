@@ -61,7 +61,7 @@ pub struct Allowance {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Forecast {
-    /// Some hospital holds the person.
+    /// Some hospital holds the person, or a chart that may be the person's.
     Found,
     /// No hospital holds any identifier of the person.
     NotFound,
@@ -89,7 +89,10 @@ pub struct PatientPreview {
     /// The first 256 drafts in which an identifier of the person waits.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub drafts: Vec<String>,
-    /// How many hospitals hold any of the person's identifiers.
+    /// How many charts with records the request would NOT erase, but leave in new drafts and take out of the model.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub would_wait: Option<u32>,
+    /// How many hospitals hold any of the person's identifiers, or else any of the charts that would wait.
     pub hospitals: u32,
     /// The records here under this identifier.
     pub records: u32,

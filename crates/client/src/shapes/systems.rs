@@ -68,7 +68,7 @@ impl From<Declaration> for SystemDeclaration {
     fn from(Declaration { name, meaning }: Declaration) -> Self {
         let joins_nobody = matches!(meaning, Meaning::Unconfirmed(_));
         let (same_as, form) = match meaning {
-            Meaning::Unconfirmed(_) => (None, Form::default()),
+            Meaning::Unconfirmed(_) | Meaning::Shared(_) => (None, Form::default()),
             Meaning::System(form) => (None, form),
             Meaning::SameAs(system) => (Some(system), Form::default()),
         };

@@ -444,24 +444,21 @@ fn conclude_linking(state: &State, site: SiteId, reply: LinkReply) -> (Vec<Subje
             }
         }
     }
-    let identities = state.identities();
     let (waiting, doubtful) = links
         .iter()
         .filter_map(|&link| state.as_draft(state.links().pair(link.ends).in_draft(link)))
         .partition(|each: &tamsin_protocol::WaitingLink| {
             let (link, pair) = (each.link, state.links().pair(each.link.ends));
-            match link.is_suggestion() {
-                true => identities.is_late_carrier(each),
-                false => {
-                    (link.list.late || !link.late) && pair.retractions_in_doubt(link.list.hash) == 0
-                }
-            }
+            !link.is_suggestion()
+                && (link.list.late || !link.late)
+                && pair.retractions_in_doubt(link.list.hash) == 0
         });
     let linked = Linked {
         erasures: statuses(state, &opened.into_iter().unique().collect_vec()),
         waiting,
         doubtful,
         crowded: reply.crowded,
+        wider: reply.wider,
         withdrawn: reply.withdrawn,
         still_linked: reply.still_linked,
     };

@@ -20,9 +20,9 @@ use std::sync::Arc;
 
 use ed25519_dalek::VerifyingKey;
 use tamsin_protocol::{
-    Application, CallId, CopyName, Event, Incarnation, LogIndex, Millis, Precautions, Pseudonym,
-    Query, ReceiptKey, Reply, RosterSnapshot, SignedConfiguration, SignedHead, Signer, SiteId,
-    Subject, ToSite,
+    Application, CallId, CopyName, Event, Incarnation, LogIndex, Millis, Precautions, Query,
+    ReceiptKey, Reply, RosterSnapshot, SignedConfiguration, SignedHead, Signer, SiteId, Subject,
+    ToSite,
 };
 use tamsin_state::State;
 use tamsin_transparency::Growth;
@@ -105,8 +105,6 @@ pub(super) struct LeaderState {
     built_at: Millis,
     /// Whether the last entry left the attestations and calls waiting. No two in a row do.
     was_last_entry_brief: bool,
-    /// Each leader goes once through the drafts that earlier releases left. This is where it goes on.
-    next_earlier_draft: Option<[Pseudonym; 2]>,
     /// Until the ledger says that it is over, the leader acts on nothing. It then goes on listening
     /// until enough keepers have been heard.
     survey: Option<Survey>,
@@ -160,7 +158,6 @@ impl LeaderState {
             told_subjects: Vec::new(),
             built_at: now,
             was_last_entry_brief: false,
-            next_earlier_draft: Some(Default::default()),
             survey: Survey::of(state, precautions),
             took_office_at: now,
             written_at: now,

@@ -143,8 +143,6 @@ impl LeaderState {
                 entry.take_up_to(limit_bytes, || self.slots.next_attestation());
             }
             entry.rename_reused_drafts();
-            self.next_earlier_draft = (self.next_earlier_draft)
-                .and_then(|start| entry.question_behind_earlier_drafts(start));
             entry.resolve_persons(&mut self.slots.held_back);
             self.add_applications(&mut entry);
         }
@@ -511,9 +509,10 @@ fn answering_bytes(entry: &EntryBuilder, site: SiteId, call: &Call) -> usize {
             Query::Holders(named) | Query::FormerHolders(named) | Query::Unclaimed(named),
         ) => bytes(named.len()),
         Call::Query(Query::Withdrawn(pairs)) => bytes(pairs.len()),
-        Call::Query(Query::Preview(named) | Query::PreviewApprovals(named)) => {
-            bytes(named.len() + links(named))
-        }
+        Call::Query(Query::Grounds(pairs)) => bytes(pairs.len() + links(pairs.as_flattened())),
+        Call::Query(
+            Query::Preview(named) | Query::PreviewApprovals(named) | Query::Namesakes(named),
+        ) => bytes(named.len() + links(named)),
         Call::Link(change) => bytes(call.pseudonyms() + links(&change.pseudonyms())),
         _ => 0,
     }

@@ -67,6 +67,8 @@ fn tells_of_steps(reply: &Reply) -> bool {
         Answer::Preview(..)
         | Answer::LinksOfDraft(_)
         | Answer::Holders(_)
+        | Answer::Grounds(_)
+        | Answer::Namesakes(_)
         | Answer::Withdrawn(_)
         | Answer::ChartAuthors(_)
         | Answer::FormerErasers(_)

@@ -133,7 +133,7 @@ impl Ledger {
             Step::Withdraw(one, other) => change(None, LinkAction::Withdraw(list(one, other))),
             Step::Request(id) | Step::Repeat(id) => {
                 let order = ErasureOrder {
-                    //REPEAT
+                    is_repeat: matches!(step, Step::Repeat(_)),
                     ..pseudonym(id).into()
                 };
                 entry.erase(quotas, SITES[0], &[order]).is_ok()
@@ -147,7 +147,7 @@ impl Ledger {
                     ..pseudonym(waiting).into()
                 };
                 let cancellation = LinkAction::Cancel(self.0.links_of_draft(link.position));
-                match truth.are_one([erased, waiting]) {
+                match truth.is_wanted(erased, waiting) {
                     true => entry.erase(quotas, SITES[0], &[order]).is_ok(),
                     false => change(None, cancellation),
                 }
@@ -189,7 +189,7 @@ impl Ledger {
     pub fn preview(&self, id: Id) -> (BTreeSet<Id>, BTreeSet<Id>) {
         let preview = self.0.previews(&[pseudonym(id)]).remove(0);
         let linked = preview.linked.iter().map(|it| id_of(it.0.pseudonym));
-        let waiting = BTreeSet::new(); //WAITING
+        let waiting = preview.waiting.iter().copied().map(id_of).collect();
         (linked.chain([id]).collect(), waiting)
     }
 
@@ -236,6 +236,6 @@ impl Ledger {
     }
 
     pub fn is_complete(&self, erased: Id) -> bool {
-        self.0.status(pseudonym(erased)).unwrap().stage == Stage::Complete
+        (self.0.status(pseudonym(erased))).is_some_and(|status| status.stage == Stage::Complete)
     }
 }

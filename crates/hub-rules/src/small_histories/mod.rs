@@ -51,7 +51,9 @@ fn judge(
     for &erased in &truth.erased {
         let (left, named) = (truth.left_beside(erased), after.named_by(erased));
         blame("a chart is in no draft", &left - &(&named & &aside));
-        if finished.is_complete(erased) {
+        if before.is_complete(erased) {
+            continue;
+        } else if finished.is_complete(erased) {
             let own = left.into_iter().filter(|&it| truth.keeps_open(erased, it));
             blame("an erasure completes too early", own.collect());
         } else if aside.is_empty() {

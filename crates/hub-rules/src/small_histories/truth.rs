@@ -66,6 +66,8 @@ pub struct Truth {
     cancelled: Pairs,
     asked: BTreeSet<Id>,
     pub erased: BTreeSet<Id>,
+    /// The patient for whose sake each of those was erased.
+    sakes: BTreeMap<Id, Id>,
 }
 
 impl Truth {
@@ -119,8 +121,13 @@ impl Truth {
         steps
     }
 
-    pub fn are_one(&self, [one, other]: [Id; 2]) -> bool {
+    fn are_one(&self, [one, other]: [Id; 2]) -> bool {
         self.owner(one) == self.owner(other)
+    }
+
+    /// Whether `id` is that of the patient for whose sake `erased` was erased.
+    pub fn is_wanted(&self, erased: Id, id: Id) -> bool {
+        self.sakes[&erased] == self.owner(id)
     }
 
     /// Notes a step, after which the ledger has `erased` these.
@@ -145,10 +152,15 @@ impl Truth {
             Step::Index(one, other) => _ = self.indexed.insert(pair(one, other)),
             Step::Withdraw(one, other) => _ = self.withdrawn.insert(pair(one, other)),
             Step::Request(id) => _ = self.asked.insert(id),
-            Step::Decide { erased, waiting } if !self.are_one([erased, waiting]) => {
+            Step::Decide { erased, waiting } if !self.is_wanted(erased, waiting) => {
                 self.cancelled.insert(pair(erased, waiting));
             }
             Step::Decide { .. } | Step::Repeat(_) => {}
+        }
+        if let Step::Request(id) | Step::Decide { waiting: id, .. } = step {
+            let sake = self.owner(id);
+            self.sakes
+                .extend((&erased - &self.erased).into_iter().map(|id| (id, sake)));
         }
         self.erased = erased;
     }
@@ -158,33 +170,43 @@ impl Truth {
         pairs.iter().any(|all| all.contains(&ends)) && !self.withdrawn.contains(&ends)
     }
 
+    fn is_stated(&self, one: Id, other: Id) -> bool {
+        self.is_among(&[&self.indexed, &self.merged], one, other)
+            && !self.cancelled.contains(&pair(one, other))
+    }
+
     /// `id`, and all that the index or a merge says to be the same person.
     pub fn stated(&self, id: Id) -> BTreeSet<Id> {
         let (mut all, mut frontier) = (BTreeSet::from([id]), vec![id]);
         while let Some(from) = frontier.pop() {
             let others = self.charts().chain([ANNA, BOB]);
-            let others = others.filter(|&to| self.is_among(&[&self.indexed, &self.merged], from, to));
+            let others = others.filter(|&to| self.is_stated(from, to));
             frontier.extend(others.filter(|&to| all.insert(to)));
         }
         all
     }
 
-    /// Whether anybody has ever said that the two belong together, and nobody has withdrawn that.
+    /// Whether anybody has ever said that the two belong together, and nobody has taken that back. Cancelling
+    /// a draft takes back a link, and takes no number off a chart.
     fn touch(&self, one: Id, other: Id) -> bool {
-        let said = [&self.had, &self.fed, &self.indexed, &self.merged];
-        self.is_among(&said, one, other)
+        self.is_among(&[&self.had], one, other)
+            || self.is_among(&[&self.fed, &self.indexed, &self.merged], one, other)
+                && !self.cancelled.contains(&pair(one, other))
     }
 
     /// The same, if the hospital has not corrected it.
     fn claims(&self, chart: Id, number: Id) -> bool {
-        self.touch(chart, number) && !self.corrected.contains(&pair(chart, number))
+        self.is_stated(chart, number)
+            || self.touch(chart, number) && !self.corrected.contains(&pair(chart, number))
     }
 
     /// Whether what has been said shows, or may show, that these charts are two people's.
     fn differ(&self, one: Id, other: Id) -> bool {
         let born = |id| self.born(id).filter(|_| self.on_chart.contains_key(&id));
         let ends = pair(one, other);
-        born(one).zip(born(other)).is_some_and(|(one, other)| one != other)
+        born(one)
+            .zip(born(other))
+            .is_some_and(|(one, other)| one != other)
             || hospital(one) == hospital(other) && !self.merged.contains(&ends)
             || self.withdrawn.contains(&ends)
             || self.cancelled.contains(&ends)
@@ -209,7 +231,8 @@ impl Truth {
         let mut both = iproduct!(self.charts().filter(is_hers), &his_charts);
         both.any(|(hers, &his)| self.differ(hers, his))
             || hospital(asked) == 0
-                && (his.contains(&self.owner(id)) || !his_charts.iter().any(|it| has_now(it, asked)))
+                && (his.contains(&self.owner(id))
+                    || !his_charts.iter().any(|it| has_now(it, asked)))
     }
 
     /// The charts that a request for `id` must erase with no officer's help. If it is a number that was never on a
@@ -244,10 +267,22 @@ impl Truth {
         };
         let is_cleared = |chart: Id| {
             let was_cancelled = |id| self.cancelled.iter().any(|ends| ends.contains(&id));
-            !self.are_one([erased, chart]) && self.stated(chart).into_iter().any(was_cancelled)
+            // She was cleared as somebody else's, but her chart shows that she is this patient.
+            let born = |id| self.born(id).filter(|_| self.on_chart.contains_key(&id));
+            let agrees = born(chart).is_some_and(|it| born(erased) == Some(it));
+            let has_both = |number| {
+                [erased, chart]
+                    .iter()
+                    .all(|&id| self.is_among(&[&self.had], id, number))
+            };
+            let is_hers = self.is_wanted(erased, chart)
+                && (erased == self.owner(chart) || agrees && [ANNA, BOB].into_iter().any(has_both));
+            !is_hers && self.stated(chart).into_iter().any(was_cancelled)
         };
         let left = self.charts().filter(|chart| !self.erased.contains(chart));
-        left.filter(is_connected).filter(|&it| !is_cleared(it)).collect()
+        left.filter(is_connected)
+            .filter(|&it| !is_cleared(it))
+            .collect()
     }
 
     /// Whether the erasure of `erased` must not complete while `chart` is left.
@@ -257,6 +292,6 @@ impl Truth {
         let may_contradict = both.any(|(other, &hers)| {
             (self.born(hers).zip(self.born(other))).is_some_and(|(one, other)| one != other)
         });
-        self.is_among(&[&self.indexed, &self.merged], erased, chart) || !may_contradict
+        self.is_stated(erased, chart) || !may_contradict
     }
 }

@@ -6,6 +6,7 @@ use crate::copies::with_two_away;
 use crate::doubts::recovered_without_the_holder;
 use crate::links::{add, by_somebody, linked, withdraw};
 use crate::script::*;
+use crate::unsourced_links::link;
 
 /// Numbers below 10 name a person, and [`POLICY`] does not. A chart's tens are its hospital.
 const POLICY: u8 = 99;
@@ -148,7 +149,7 @@ fn two_charts_of_one_hospital_need_a_merge_or_a_link() {
     merged.send_chart(assertion(11, 50, &[10], Relation::Merged), false);
     merged.check_erasing(1, &[10, 11], &[]);
     let mut joined = with_charts(&charts);
-    joined.call(1, add(&[&[id(10), id(11)]]));
+    joined.call(1, link([10, 11]));
     joined.check_erasing(1, &[10, 11], &[]);
 }
 
@@ -262,16 +263,6 @@ fn a_feeds_chart_does_not_join_two_other_hospitals_charts() {
     let mut script = with_charts(&[(10, UNSTATED, &[1]), (30, UNSTATED, &[2])]);
     script.send_chart(assertion(20, UNSTATED, &[1, 2], Relation::Number), true);
     script.check_erasing(1, &[10, 20], &[30]);
-}
-
-#[test]
-fn only_a_late_chart_that_agrees_on_a_requested_number_may_be_approved_by_its_sender() {
-    for (asked, born, counts) in [(1, 50, (1, 0)), (1, 90, (0, 1)), (10, 50, (0, 1))] {
-        let mut script = with_charts(&MISTYPED[..1]);
-        script.check_erasing(asked, &[10], &[]);
-        let reply = script.chart(20, born, &[1]);
-        assert_eq!((reply.waiting.len(), reply.doubtful.len()), counts);
-    }
 }
 
 #[test]
@@ -510,12 +501,18 @@ fn a_record_number_joins_its_charts_only_if_they_are_merged() {
 }
 
 #[test]
-fn every_request_for_a_number_opens_the_cancelled_drafts_of_its_carriers_again() {
+fn a_new_request_for_a_number_opens_the_cancelled_drafts_of_its_carriers_and_a_repeat_does_not() {
     let mut script = with_charts(&[(10, 50, &[1])]);
     script.check_erasing(1, &[10], &[]);
     script.chart(20, 90, &[1]);
     for _ in 0..3 {
         script.cancel_draft_of(20);
+        let repeat = ErasureOrder {
+            is_repeat: true,
+            ..id(1).into()
+        };
+        script.call(1, Call::Erase(vec![repeat]));
+        assert_eq!(script.fates(), [vec![10], vec![]]);
         script.check_erasing(1, &[10], &[20]);
         assert_eq!(script.status(id(1)).unwrap().drafts.len(), 1);
     }

@@ -1,4 +1,4 @@
-//! What comes after an erasure waits for an officer, unless it is a chart with a requested number.
+//! What comes after an erasure waits for an officer.
 
 use itertools::iproduct;
 use tamsin_protocol::Relation::{Former, Merged, Number};
@@ -7,7 +7,6 @@ use tamsin_protocol::*;
 use crate::charts::{UNSTATED, assertion, id, with_charts};
 use crate::links::add;
 
-const UNSEEN: (usize, usize) = (1, 0);
 const BY_AN_OFFICER: (usize, usize) = (0, 1);
 
 #[test]
@@ -22,19 +21,23 @@ fn a_merge_with_an_erased_id_waits_whichever_chart_names_it_and_whatever_they_st
 }
 
 #[test]
-fn a_late_chart_needs_no_officer_only_if_it_carries_the_requested_number_and_agrees() {
-    for (chart, born, relation, expected) in [
-        (20, 50, Number, UNSEEN),
-        (20, UNSTATED, Number, UNSEEN),
-        (20, 90, Number, BY_AN_OFFICER),
-        (20, 50, Merged, BY_AN_OFFICER),
-        (20, 50, Former, BY_AN_OFFICER),
-        (11, 50, Number, BY_AN_OFFICER),
+fn a_late_chart_waits_even_if_it_carries_the_requested_number_and_agrees() {
+    for (chart, born, relation) in [
+        (20, 50, Number),
+        (20, UNSTATED, Number),
+        (20, 90, Number),
+        (20, 50, Merged),
+        (20, 50, Former),
+        (11, 50, Number),
     ] {
         let mut script = with_charts(&[(10, 50, &[1])]);
         script.check_erasing(1, &[10], &[]);
         let late = assertion(chart, born, &[1], relation);
-        assert_eq!(script.version(chart / 10, 1, late), expected, "{chart}");
+        assert_eq!(
+            script.version(chart / 10, 1, late),
+            BY_AN_OFFICER,
+            "{chart}"
+        );
     }
 }
 

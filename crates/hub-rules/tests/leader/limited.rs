@@ -226,7 +226,7 @@ fn records_under_a_feeds_number_are_set_aside_only_once_an_index_or_an_erasure_l
 }
 
 #[test]
-fn an_upgrade_takes_back_whom_a_feeds_link_shields_although_no_chart_was_ever_sent() {
+fn an_upgrade_gives_a_draft_of_its_own_to_whom_a_feeds_link_had_taken_into_a_draft() {
     let mut script = hospitals();
     script.enrol(2, NUMBERS[0]);
     script.call(1, Call::erase([id(6)]));
@@ -240,7 +240,10 @@ fn an_upgrade_takes_back_whom_a_feeds_link_shields_although_no_chart_was_ever_se
     (1..=3).for_each(|site| script.hello(site, 2, None));
     script.pass(1_000, &[1, 2, 3]);
     let aside = [1, 2].map(|site| script.hub.state().set_aside_at(SiteId(site)));
-    assert_eq!(aside.concat(), [CHARTS[0]]);
+    assert_eq!(aside.concat(), [CHARTS[0], NUMBERS[0]]);
+    let shown = script.hub.state().previews_of_approvals(&[CHARTS[0]]);
+    assert_eq!(shown[0].linked, []);
+    assert_eq!(script.status(id(6)).unwrap().drafts.len(), 2);
 }
 
 #[test]

@@ -103,11 +103,11 @@ fn a_draft_sets_aside_and_erases_what_is_stated_of_its_chart_and_crosses_no_numb
 }
 
 #[test]
-fn the_carriers_of_a_waiting_number_stay_in_the_model_if_its_draft_spares_them() {
+fn the_carriers_of_a_number_that_a_late_link_gives_the_patient_each_get_a_draft() {
     let mut script = with_charts(&[(20, 50, &[1]), (30, 90, &[1])]);
     script.check_erasing(10, &[10], &[]);
     script.call(1, add(&[&[id(10), id(1)]]));
-    assert_eq!(script.hub.state().set_aside_at(SiteId(2)), []);
+    assert_eq!(script.fates(), [vec![10], vec![1, 20, 30]]);
 }
 
 #[test]

@@ -107,6 +107,7 @@ impl Systems {
             let name = &declaration.name;
             match &declaration.meaning {
                 Meaning::SameAs(system) => systems.add_name(name, system),
+                Meaning::Shared(_) => {}
                 Meaning::Unconfirmed(_) => {
                     let forms = systems.forms.entry(name.clone()).or_default();
                     forms.push(Checker::new(Form::default()));
@@ -164,6 +165,7 @@ impl Systems {
                 system == SHARED || !(is_built_in(system) || system.contains(':'))
             }
             Meaning::System(_) | Meaning::Unconfirmed(_) => false,
+            Meaning::Shared(_) => true,
         };
         // A system stays with the hospital that first declared it, whoever confirms it.
         let is_confirmation = |declared: &Declaration| {
@@ -191,13 +193,14 @@ impl Systems {
         let declared = self
             .declarations
             .iter()
-            .filter(|(known, _)| {
-                !matches!(known.meaning, Meaning::Unconfirmed(_))
-                    || self.declarations.joins_nobody(&known.name)
+            .filter(|(known, _)| match known.meaning {
+                Meaning::Unconfirmed(_) => self.declarations.joins_nobody(&known.name),
+                Meaning::Shared(_) => false,
+                Meaning::System(_) | Meaning::SameAs(_) => true,
             })
             .map(|(declaration, _)| match &declaration.meaning {
                 Meaning::SameAs(system) => alias(&declaration.name, system),
-                Meaning::System(_) | Meaning::Unconfirmed(_) => Declaration {
+                _ => Declaration {
                     name: self.label(&declaration.name).into(),
                     ..declaration.clone()
                 },
@@ -245,7 +248,7 @@ impl Systems {
     }
 
     /// Whether `id` is in a system in which another hospital numbers its own patients: that hospital's
-    /// `site-N`, or a URI that it has declared and that has no plain name, such as `national`.
+    /// `site-N`, or a URI that it has declared and that is neither [shared](Declarations::is_shared) nor has a plain name.
     pub fn is_of_another_hospital(&self, id: &PatientId) -> bool {
         self.is_of_one_hospital(id) && self.is_foreign(id)
     }
@@ -261,8 +264,9 @@ impl Systems {
             !system.contains(':')
                 || meanings.any(|(name, meant)| meant == system && !name.contains(':'))
         };
-        self.owner(id)
-            .is_some_and(|(system, hospital)| hospital.is_some() || !has_plain_name(system))
+        self.owner(id).is_some_and(|(system, hospital)| {
+            hospital.is_some() || !has_plain_name(system) && !self.declarations.is_shared(system)
+        })
     }
 
     /// Whether `id` is in a system in which each value is one person's.

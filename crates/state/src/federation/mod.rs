@@ -2,14 +2,14 @@
 
 pub(crate) mod member;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ed25519_dalek::VerifyingKey;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use tamsin_protocol::governance::{Attachment, Change, Governance, OpenProposal, Proposal, Record};
 use tamsin_protocol::systems::{Declaration, Declarations};
-use tamsin_protocol::{ConfigChange, Digest, Genesis, Quota, SiteId, Slot, TrainingPlans};
+use tamsin_protocol::{ConfigChange, Digest, Genesis, Quota, SiteId, Slot, Tag, TrainingPlans};
 use tamsin_tables::{List, tables};
 use tamsin_transparency::{Head, Roster};
 
@@ -30,6 +30,8 @@ pub(crate) struct Federation {
     proposals: OrdMap<Digest, OpenProposal>,
     plans: TrainingPlans,
     systems: Declarations,
+    /// See [`Declarations::shared`]. Every judgement of a pair asks for them.
+    shared_systems: BTreeSet<Tag>,
     /// The head just after the last change to the [`Configuration`](tamsin_protocol::Configuration).
     configured: Head,
     members: Vec<Member>,
@@ -51,6 +53,7 @@ impl Federation {
                 candidate: None,
             },
             systems: Declarations::default(),
+            shared_systems: BTreeSet::new(),
             configured: Head::default(),
             members: Vec::new(),
             invitations: BTreeMap::new(),
@@ -106,7 +109,7 @@ impl Federation {
                 open.into_iter().for_each(|open| open.ballot.add(*approval));
             }
             ConfigChange::Withdraw(id) => _ = self.proposals.remove(id),
-            ConfigChange::Declare(declaration) => self.systems.add(declaration, by),
+            ConfigChange::Declare(declaration) => self.declare(declaration, by),
         }
     }
 
@@ -155,7 +158,14 @@ impl Federation {
     }
 
     pub(crate) fn declare(&mut self, declaration: &Declaration, by: SiteId) {
-        self.systems.add(declaration, by);
+        if !self.systems.contains(declaration) {
+            self.systems.add(declaration, by);
+            self.shared_systems = self.systems.shared().collect();
+        }
+    }
+
+    pub(crate) fn shared_systems(&self) -> &BTreeSet<Tag> {
+        &self.shared_systems
     }
 
     pub(crate) fn note_configured(&mut self, head: Head) {

@@ -34,12 +34,21 @@ impl Stated {
     }
 
     /// Whether `test` holds for any two that can be compared.
-    fn any(&self, other: &Self, test: fn(Traits, Traits) -> bool) -> bool {
+    pub(crate) fn any(&self, other: &Self, test: impl Fn(Traits, Traits) -> bool) -> bool {
         other.0.iter().any(|(number, theirs)| {
             let ours = self.0.get(number).into_iter().flatten();
             ours.cartesian_product(theirs)
                 .any(|(&own, &their)| test(own, their))
         })
+    }
+
+    /// Whether both state some trait with one number.
+    pub(crate) fn meets(&self, other: &Self) -> bool {
+        self.any(other, |own, their| own.stated() != 0 && their.stated() != 0)
+    }
+
+    pub(crate) fn contradicts(&self, other: &Self) -> bool {
+        self.any(other, Traits::contradict)
     }
 
     pub(crate) fn agrees_with(&self, other: &Self) -> bool {

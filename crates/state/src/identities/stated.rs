@@ -12,10 +12,15 @@ use std::rc::Rc;
 
 use itertools::Itertools;
 use tamsin_protocol::Relation::{Former, Merged, Number, Own};
-use tamsin_protocol::{CARRIERS_MAX, ErasureRequest, PERSON_IDENTIFIERS_MAX, Pseudonym, SiteId};
+use tamsin_protocol::{
+    CARRIERS_MAX, ErasureRequest, PERSON_IDENTIFIERS_MAX, Pseudonym, SiteId, Tag, Vocabulary,
+};
 
 use crate::persons::links::Carrier;
 use crate::{Graph, Pair, State, ends};
+
+/// An answer about a list ends once this many pairs have been read for it. The site then asks for the rest.
+pub(super) const PAIRS_AN_ANSWER: usize = 50_000;
 
 /// Identifiers that statements join.
 #[derive(Default)]
@@ -98,7 +103,17 @@ impl Identities<'_> {
 
     pub(crate) fn pair(&self, one: Pseudonym, other: Pseudonym) -> Pair {
         self.pairs_read.update(|count| count + 1);
-        self.graph.pair(ends(one, other))
+        let mut pair = self.graph.pair(ends(one, other));
+        if let Some(word) = pair.words().first() {
+            pair.disown(word.systems.map(|system| self.is_shared(system)));
+        }
+        pair
+    }
+
+    /// Whether `system` is nobody's own, whatever a hospital took it for when it sent its charts and links.
+    pub(crate) fn is_shared(&self, system: Tag) -> bool {
+        self.state.federation.shared_systems().contains(&system)
+            && self.state.vocabulary() >= Vocabulary::FOURTH
     }
 
     /// The person of `start`. It leads through no other erased identifier, since the drafts that those
@@ -115,6 +130,11 @@ impl Identities<'_> {
             self.persons.borrow_mut().extend(shared);
         }
         person
+    }
+
+    /// The identifiers of that person.
+    pub fn stated_with(&self, id: Pseudonym) -> BTreeSet<Pseudonym> {
+        self.person(id).ids.clone()
     }
 
     /// Nothing if it has too many identifiers, unless it is to be [cut](Person::is_cut).

@@ -11,6 +11,7 @@ mod bridges;
 mod crossing;
 mod effort;
 mod likely_matches;
+mod lost_drafts;
 mod outlooks;
 mod set_aside;
 mod unclaimed;

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
-use tamsin_protocol::{LogIndex, Pseudonym};
+use tamsin_protocol::{LogIndex, Pseudonym, Vocabulary};
 use tamsin_tables::{Map, tables};
 
 use super::State;
@@ -22,10 +22,12 @@ pub(crate) struct Inferred {
     /// The identifiers to look at again before the entry ends.
     pub(super) touched: BTreeSet<Pseudonym>,
     /// The pairs that were drafts when the third vocabulary began. Each stays one until it is decided.
-    drafts: Map<[Pseudonym; 2], ()>,
+    pub(super) drafts: Map<[Pseudonym; 2], ()>,
+    /// The identifiers that it took out of their drafts, each with an erased one that it had waited for.
+    pub(super) dropped: Map<[Pseudonym; 2], ()>,
 }
 
-tables!(Inferred: behind_drafts, spared, drafts);
+tables!(Inferred: behind_drafts, spared, drafts, dropped);
 
 /// The drafts that later entries must judge.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -62,34 +64,22 @@ impl Identities<'_> {
                 && self.pair(chart, number).has_link()
                 && self.graph.get(ends(chart, erased)).is_none()
         };
-        self.state.inferred.was_draft(ends(erased, number))
+        self.state.vocabulary() == Vocabulary::THIRD
+            && self.state.inferred.was_draft(ends(erased, number))
             && self.carries(erased, number)
             && self.charts_with(number).into_iter().any(is_unasked)
     }
 }
 
 impl State {
-    /// The pairs that were drafts when the third vocabulary began, in order and from `start` on.
-    pub fn earlier_drafts(&self, start: [Pseudonym; 2]) -> impl Iterator<Item = [Pseudonym; 2]> {
-        let pairs = self.inferred.drafts.starting_at(start);
-        pairs.map(|(ends, ())| ends)
-    }
-
-    /// Has the present rules judge every draft, and every erasure that waits for one. Call it as soon as
+    /// Has the third vocabulary's rules judge every draft, and every erasure that waits for one. Call it as soon as
     /// the ledger has named the third vocabulary.
     pub(crate) fn stop_inferring(&mut self, log_index: LogIndex) {
         for ends in self.waiting_pairs() {
             self.inferred.drafts.insert(ends, ());
             self.reconsider(&ends);
         }
-        let set_aside = self
-            .persons
-            .set_aside
-            .identifiers
-            .starting_at(Pseudonym::default());
-        let set_aside = Vec::from_iter(set_aside.map(|(id, ())| id));
-        self.reconsider(&set_aside);
-        self.settle_set_aside(log_index);
+        self.note_what_drafts_lose(log_index);
         let postponed = std::mem::take(&mut self.inferred.postponed).drafts;
         let delayed = postponed.into_iter().flat_map(|(_, erasures)| erasures);
         self.erasures.end_fence_delays(log_index, delayed.collect());

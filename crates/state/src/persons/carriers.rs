@@ -29,6 +29,26 @@ impl Pair {
         all.collect()
     }
 
+    /// Takes each end that `is_shared` for an id that no hospital gives out.
+    pub(crate) fn disown(&mut self, is_shared: [bool; 2]) {
+        for (remark, _) in &mut self.remarks {
+            match remark {
+                Remark::Evidence(said) => {
+                    said.is_local &= !is_shared[usize::from(said.chart_is_lesser)]
+                }
+                Remark::Local(are_local) => {
+                    *are_local = [0, 1].map(|end| are_local[end] && !is_shared[end])
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Whether a hospital says that it has merged the two ends.
+    pub(crate) fn is_merged(&self) -> bool {
+        self.carriers().iter().any(|said| said.is(Relation::Merged))
+    }
+
     /// Whether one end is a chart that surely has the other now.
     pub fn is_carried_now(&self) -> bool {
         self.carriers()

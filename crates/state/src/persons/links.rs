@@ -477,6 +477,11 @@ impl Graph<'_> {
         own.next().is_some()
     }
 
+    /// Whether `pseudonym` has a pair, or a chart has had it by one that was taken back. Otherwise erasing it leaves no draft.
+    pub fn has_past(&self, pseudonym: Pseudonym) -> bool {
+        !self.is_alone(pseudonym) || self.has_charts() && self.has_retraction(pseudonym)
+    }
+
     /// Whether any chart has been asserted.
     pub fn has_charts(&self) -> bool {
         !self.numbers.is_empty() || self.written.has_charts

@@ -21,10 +21,10 @@ use crate::target::{PATIENCE, Target};
 /// identifier, with the columns enterprise_id, system and value; or a line for each person, with a
 /// column for each system; or no heading, and on each line one person's ids as SYSTEM|VALUE.
 /// Nothing is sent if any column or row is in doubt.
-/// A link that was withdrawn stays withdrawn if it is sent again. A link to a person who is erased erases the other identifiers too,
-/// if your token may erase; otherwise it is a draft for the privacy office.
-/// Exits with 4 if a link is a draft or stays withdrawn, or if other links still join ids after a
-/// withdrawal.
+/// A link that was withdrawn stays withdrawn if it is sent again. A link to a person who is erased is a draft
+/// for the privacy office.
+/// Exits with 4 if a link is a draft or stays withdrawn, if earlier links make one person of two in the
+/// file, or if other links still join ids after a withdrawal.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   tamsin link net/site-1 mpi.csv --system STMARY=site-2 --ignore-system INSURER
@@ -92,16 +92,34 @@ pub async fn run(args: Args) -> Result<()> {
         Ok(())
     } else {
         let reply = links.send(&site, args.restore).await?;
+        let joined = links.joined(&site, &reply).await?;
+        let lines_of =
+            |group: &Vec<&Person>| Vec::from_iter(group.iter().map(|person| person.line));
+        let joined = Vec::from_iter(joined.iter().map(lines_of));
         if args.json {
             let withdrawn: Vec<usize> = links.withdrawn(&reply).map(|person| person.line).collect();
             let (erasures, drafts) = (&reply.erasures, &reply.drafts);
             println!(
                 "{}",
-                json!({"persons": persons, "erasures": erasures, "drafts": drafts, "withdrawn": withdrawn})
+                json!({"persons": persons, "erasures": erasures, "drafts": drafts, "withdrawn": withdrawn, "joined": joined})
             );
         } else {
             println!("{}", links.account(&reply));
+            for lines in &joined {
+                let lines = Vec::from_iter(lines.iter().map(usize::to_string)).join(" and ");
+                println!(
+                    "The people of lines {lines} are ONE PERSON through earlier links or merges."
+                );
+            }
         }
+        ensure!(
+            joined.is_empty(),
+            Exit::NeedsAttention(format!(
+                "earlier links join people whom this file lists apart, in {} places, and erasing one would erase \
+                 the other; take the wrong links back with `tamsin link --withdraw`",
+                joined.len()
+            ))
+        );
         require_in_force(&reply)
     }
 }

@@ -61,11 +61,15 @@ impl<'a> Holds<'a> {
             person.len() <= COMPARED_MAX && own.rules_out(&Stated::of(graph, charts))
         };
         let is_erased = |id| state.erasures.locate(id).is_some();
+        // A link or a merge is somebody's word, which only an officer can overrule.
+        let is_merged = |from, to| {
+            state.vocabulary() >= Vocabulary::FOURTH && self.identities.pair(from, to).is_merged()
+        };
         let mut awaits_draft = false;
         // A draft without records may lead on to what another request has erased, and to its drafts.
         let mut alike = graph.search(erased, |from, to, joins| {
             if is_erased(to) {
-                return joins || !is_stranger(&[to].into());
+                return joins || is_merged(from, to) || !is_stranger(&[to].into());
             } else if awaits_draft {
                 return false;
             } else if !is_erased(from) {
@@ -74,8 +78,9 @@ impl<'a> Holds<'a> {
                 return false;
             }
             let drafted = self.identities.person(to);
-            // A link is somebody's word, which only an officer can overrule.
-            let is_alike = self.identities.pair(from, to).has_link() || !is_stranger(&drafted.ids);
+            let is_alike = self.identities.pair(from, to).has_link()
+                || is_merged(from, to)
+                || !is_stranger(&drafted.ids);
             let is_held = |&id: &Pseudonym| state.erasures.waiting_for(id).next().is_some();
             awaits_draft = is_alike && (self.has_unsure_member || drafted.ids.iter().any(is_held))
                 || self.identities.has_unasked_carrier(from, to);

@@ -170,23 +170,20 @@ impl State {
 
     /// What erasing each of these now would find, or each of the first ones if their persons are large.
     pub fn previews(&self, pseudonyms: &[Pseudonym]) -> Vec<Preview> {
-        self.previews_by(pseudonyms, |identities, id| identities.reach(id))
+        self.previews_by(pseudonyms, false)
     }
 
     /// The same for approving the drafts in which they wait.
     pub fn previews_of_approvals(&self, waiting: &[Pseudonym]) -> Vec<Preview> {
-        self.previews_by(waiting, |identities, id| identities.reach_of_approval(id))
+        self.previews_by(waiting, true)
     }
 
-    fn previews_by(
-        &self,
-        pseudonyms: &[Pseudonym],
-        reach: fn(&Identities, Pseudonym) -> Reached,
-    ) -> Vec<Preview> {
+    fn previews_by(&self, pseudonyms: &[Pseudonym], are_approvals: bool) -> Vec<Preview> {
         let (identities, mut remainders, mut work) = (self.identities(), Remainders::new(self), 0);
         let preview = |&id| {
             let has_room = work + identities.pairs_read() < PREVIEW_WORK_MAX;
-            has_room.then(|| self.preview(id, reach(&identities, id), &mut remainders, &mut work))
+            has_room
+                .then(|| self.preview(&identities, (id, are_approvals), &mut remainders, &mut work))
         };
         pseudonyms.iter().map_while(preview).collect()
     }
@@ -219,23 +216,24 @@ impl State {
 
     fn preview(
         &self,
-        asked: Pseudonym,
-        reached: Reached,
+        identities: &Identities,
+        (asked, is_approval): (Pseudonym, bool),
         remainders: &mut Remainders,
         work: &mut usize,
     ) -> Preview {
         let (graph, is_erased) = (self.persons.links.graph(), |id| {
             self.erasures.get(id).is_some()
         });
-        let ways = match is_erased(asked) {
-            true => Vec::new(),
-            false => reached.ways_from(asked, |_| true),
+        let reached = match (is_erased(asked), is_approval) {
+            (true, _) => Reached::default(),
+            (false, true) => identities.reach_of_approval(asked),
+            (false, false) => identities.reach(asked),
         };
+        let ways = reached.ways_from(asked, |_| true);
         let taken = ways.iter().filter(|&&[_, to]| !is_erased(to));
-        let linked = taken.filter_map(|&[from, to]| {
-            let word = reached.word_for(ends(from, to), to);
-            let word = word.or_else(|| graph.get(ends(from, to)))?;
-            Some((word.identifier(to), word.author))
+        let linked = taken.filter_map(|&step| {
+            let word = reached.word_of_step(&graph, step)?;
+            Some((word.identifier(step[1]), word.author))
         });
         let linked = linked.collect_vec();
         let own = BTreeSet::from_iter(ways.iter().map(|&[_, to]| to).chain([asked]));
@@ -245,17 +243,29 @@ impl State {
             person.extend(graph.walk(id, |_, to| is_erased(to) && !person.contains(&to)));
             around.extend(graph.search(id, |_, to, _| is_erased(to) && !around.contains(&to)));
         }
+        let mut waiting = match is_approval || is_erased(asked) || !graph.has_past(asked) {
+            true => Vec::new(),
+            false => Vec::from_iter(identities.left_by(asked, &own)),
+        };
+        *work += waiting.len();
+        waiting.retain(|&id| self.erasures.waiting_for(id).next().is_some());
         *work += 1 + around
             .iter()
             .flat_map(|&end| self.persons.links.neighbours(end))
             .count();
-        let holders = person
-            .iter()
-            .flat_map(|&member| self.erasures.waiting_for(member));
+        let holders_of = |ids: &mut dyn Iterator<Item = &Pseudonym>| {
+            let holders = ids.flat_map(|&id| self.erasures.waiting_for(id));
+            holders.sorted().dedup().count() as u32
+        };
+        let holders = match holders_of(&mut person.iter()) {
+            0 => holders_of(&mut waiting.iter()),
+            holders => holders,
+        };
         Preview {
             linked,
+            waiting,
             identifiers: person.len() as u32,
-            holders: holders.sorted().dedup().count() as u32,
+            holders,
             erased: is_erased(asked),
             was_held: self.was_anybody_held(asked, person.iter().copied()),
             erased_others: self.erased_others(asked, person.iter().copied()),

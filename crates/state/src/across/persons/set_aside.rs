@@ -65,6 +65,17 @@ impl State {
         }
     }
 
+    /// Every identifier that is set aside, in order.
+    pub(crate) fn all_set_aside(&self) -> Vec<Pseudonym> {
+        let all = &self.persons.set_aside.identifiers;
+        Vec::from_iter(all.starting_at(Pseudonym::default()).map(|(id, ())| id))
+    }
+
+    /// The rules have changed, or what they rest on everywhere.
+    pub(crate) fn reconsider_all(&mut self) {
+        self.reconsider(&self.all_set_aside());
+    }
+
     /// These identifiers have gained a holder.
     pub(crate) fn reconsider_enrolled(&mut self, pseudonyms: &[Pseudonym]) {
         match self.log.vocabulary() < Vocabulary::THIRD {

@@ -119,6 +119,11 @@ fn line(id: &PatientId, patient: &PatientPreview) -> String {
             linked.linked_at_site
         );
     }
+    if let Some(count) = patient.would_wait {
+        text += &format!(
+            "\n  but NOT {count} charts that may be this patient's, which would wait in drafts, out of the model"
+        );
+    }
     for draft in &patient.drafts {
         text += &format!("\n  but NOT a linked identifier that waits in draft {draft}");
     }
