@@ -64,6 +64,8 @@ pub struct Truth {
     withdrawn: Pairs,
     /// The ends of each cancelled draft.
     cancelled: Pairs,
+    /// The waiting end of each, after every identifier that was erased by then. A later request must ask anew.
+    cleared: Pairs,
     asked: BTreeSet<Id>,
     pub erased: BTreeSet<Id>,
     /// The patient for whose sake each of those was erased.
@@ -154,6 +156,8 @@ impl Truth {
             Step::Request(id) => _ = self.asked.insert(id),
             Step::Decide { erased, waiting } if !self.is_wanted(erased, waiting) => {
                 self.cancelled.insert(pair(erased, waiting));
+                self.cleared
+                    .extend(self.erased.iter().map(|&id| [id, waiting]));
             }
             Step::Decide { .. } | Step::Repeat(_) => {}
         }
@@ -267,17 +271,11 @@ impl Truth {
         };
         let is_cleared = |chart: Id| {
             let was_cancelled = |id| self.cancelled.iter().any(|ends| ends.contains(&id));
-            // She was cleared as somebody else's, but her chart shows that she is this patient.
-            let born = |id| self.born(id).filter(|_| self.on_chart.contains_key(&id));
-            let agrees = born(chart).is_some_and(|it| born(erased) == Some(it));
-            let has_both = |number| {
-                [erased, chart]
-                    .iter()
-                    .all(|&id| self.is_among(&[&self.had], id, number))
+            let was_cleared = |id| {
+                self.cleared.contains(&[erased, id])
+                    || !self.is_wanted(erased, chart) && was_cancelled(id)
             };
-            let is_hers = self.is_wanted(erased, chart)
-                && (erased == self.owner(chart) || agrees && [ANNA, BOB].into_iter().any(has_both));
-            !is_hers && self.stated(chart).into_iter().any(was_cancelled)
+            self.stated(chart).into_iter().any(was_cleared)
         };
         let left = self.charts().filter(|chart| !self.erased.contains(chart));
         left.filter(is_connected)

@@ -72,14 +72,14 @@ impl Identities<'_> {
         });
         let (mut rivals, mut seen) = (Vec::new(), BTreeSet::new());
         for (chart, number) in pairs {
-            // The pairs of the person's own numbers are drafts themselves, unless they were cancelled.
-            let is_hers = person.contains(&number);
-            if seen.contains(&number) || is_hers && !self.graph.has_retraction(number) {
+            // The pairs of an erased number are drafts themselves, unless they were cancelled.
+            let is_erased = person.contains(&number) || self.is_erased(number);
+            if seen.contains(&number) || is_erased && !self.graph.has_retraction(number) {
                 continue;
             }
             let others = self.charts_around(number).into_iter();
             let others = others.filter(|chart| !person.contains(chart));
-            if let Some(found) = self.pair_up(chart, number, is_hers, others) {
+            if let Some(found) = self.pair_up(chart, number, is_erased, others) {
                 seen.insert(number);
                 rivals.extend(found);
             }
@@ -114,13 +114,8 @@ impl Identities<'_> {
         if erased.is_empty() || !self.state.held_back(&[number]).is_empty() {
             return Vec::new();
         }
-        let owner = self.is_erased(number).then(|| self.erased_person(number));
-        let pair_up = |erased| {
-            let is_hers = owner
-                .as_ref()
-                .is_some_and(|owner| owner.ids.contains(&erased));
-            self.pair_up(erased, number, is_hers, others(erased).into_iter())
-        };
+        let is_erased = self.is_erased(number);
+        let pair_up = |erased| self.pair_up(erased, number, is_erased, others(erased).into_iter());
         let rivals = erased.into_iter().filter_map(pair_up).flatten();
         self.unasked(rivals.collect(), &BTreeSet::new())
     }
@@ -169,12 +164,11 @@ impl Identities<'_> {
     }
 
     /// Pairs `own` with each of the `others` that no draft of `number` shows. Nothing if it never had that number.
-    /// The number `is_hers` if it is erased as one person with `own`.
     fn pair_up(
         &self,
         own: Pseudonym,
         number: Pseudonym,
-        is_hers: bool,
+        is_erased: bool,
         others: impl Iterator<Item = Pseudonym>,
     ) -> Option<Vec<Rivals>> {
         let ours = match own == number {
@@ -192,19 +186,8 @@ impl Identities<'_> {
                 true => ours.is_some_and(|word| !word.is_suggestion()) && self.is_stated(&pair),
                 false => pair.has_full_link(),
             };
-            // The draft of another patient's number asks whether the chart is that patient's, and may rightly be cancelled.
-            let is_likely_hers = || {
-                let both = iproduct!(
-                    self.graph.said_of(own, number),
-                    self.graph.said_of(chart, number)
-                );
-                !is_hers
-                    && both.into_iter().any(|(one, other)| {
-                        one.evidence.traits.agree_on_birth(other.evidence.traits)
-                    })
-            };
-            let is_shown = match is_hers || self.is_erased(number) {
-                true => is_led_to_number && theirs.holds() && !is_likely_hers(),
+            let is_shown = match is_erased {
+                true => is_led_to_number && theirs.holds(),
                 false => waits_with_number,
             };
             (!is_shown).then(|| Rivals {
