@@ -193,7 +193,7 @@ impl EntryBuilder<'_> {
             };
             match self.unwritten_request(&batch, order.pseudonym).or(written) {
                 Some(earlier) => {
-                    if order.approves.is_none() && !(order.is_repeat && earlier.asked) {
+                    if order.approves.is_none() && !(earlier.asked && self.is_repeat(order)) {
                         named_again.push((order, !earlier.asked));
                     }
                     batch.ask_by_name(earlier);
@@ -279,6 +279,7 @@ impl EntryBuilder<'_> {
             let name = order.requester;
             self.reopen_drafts_of(Author { site, name }, order.pseudonym, is_first_time);
         }
+        self.note_cases(orders);
         self.name_drafts_around(&erased);
         outcome
     }

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use tamsin_protocol::{
-    Author, LinkState, ListMark, PairRemark, PatientLink, Pseudonym, Relation, Remark, Reply,
-    encoded_bytes,
+    Author, ErasureOrder, LinkState, ListMark, Occasion, PairRemark, PatientLink, Pseudonym,
+    Relation, Remark, Reply, encoded_bytes,
 };
 use tamsin_state::{Rivals, ends};
 
@@ -17,6 +17,9 @@ use super::quota::{Purpose, Quotas};
 /// The drafts of one call of charts may take this much of an entry. Those of one placeholder at 400
 /// hospitals fit into it.
 const LATE_DRAFTS_BYTES_MAX: usize = 4 << 20;
+
+/// No more cases than this are noted for one number.
+const CASES_MAX: usize = 64;
 
 impl EntryBuilder<'_> {
     /// Every chart that has ever had `number`.
@@ -185,6 +188,32 @@ impl EntryBuilder<'_> {
         };
         let parted = self.state.links().parted_from(number);
         parted.filter_map(cancellation).collect()
+    }
+
+    /// Whether `order` repeats an earlier request, at its own site or at another.
+    pub(super) fn is_repeat(&self, order: &ErasureOrder) -> bool {
+        let Occasion { case, is_repeat } = order.occasion;
+        is_repeat || case.is_some_and(|case| self.links.cases_of(order.pseudonym).contains(&case))
+    }
+
+    /// Notes the case of each request for a number that has left a chart, whose draft an officer may cancel.
+    pub(super) fn note_cases(&mut self, orders: &[ErasureOrder]) {
+        if !self.links.may_have_numbers() {
+            return;
+        }
+        let remark = |order: &ErasureOrder| {
+            let (number, case) = (order.pseudonym, order.occasion.case?);
+            let mut others = self
+                .links
+                .neighbours(number)
+                .chain(self.state.links().parted_from(number));
+            others.find(|&id| !self.is_erased(id) && self.links.said_of(number, id).is_empty())?;
+            let (ends, remark) = ([number; 2], Remark::Asked { case });
+            (self.is_erased(number) && self.links.cases_of(number).len() < CASES_MAX)
+                .then_some(PairRemark { ends, remark })
+        };
+        let remarks = Vec::from_iter(orders.iter().filter_map(remark));
+        self.restore_links(remarks, Vec::new());
     }
 
     /// Somebody makes a new request for a number that is erased already, perhaps at another patient's request. A chart

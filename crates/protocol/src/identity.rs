@@ -252,7 +252,16 @@ pub struct ErasureOrder {
     pub approves: Option<Box<PatientLink>>,
     /// See [`Origin::requester`].
     pub requester: Tag,
-    /// Whether it only repeats a request that was made before. It then opens no cancelled draft.
+    /// What shows whether it only repeats an earlier request. It then opens no cancelled draft.
+    pub occasion: Occasion,
+}
+
+/// What tells a new request for an erased identifier from a repeat.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Occasion {
+    /// Stands for its case reference, by which the ledger knows a repeat at another hospital.
+    pub case: Option<Tag>,
+    /// Whether its own site has taken the same request before.
     pub is_repeat: bool,
 }
 
@@ -263,7 +272,7 @@ impl From<Pseudonym> for ErasureOrder {
             reviewed: None,
             approves: None,
             requester: Tag::default(),
-            is_repeat: false,
+            occasion: Occasion::default(),
         }
     }
 }

@@ -7,7 +7,7 @@ use std::borrow::Cow;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{ErasureOrder, Millis, Pseudonym, Tag};
+use crate::{ErasureOrder, Millis, Occasion, Pseudonym, Tag};
 
 /// A list of this many orders, and its copies, cross even a narrow link in the time that any call has.
 pub const SHORT_LIST_ORDERS: usize = 5_000;
@@ -20,8 +20,8 @@ pub fn time_for_list(orders: usize, short_ms: Millis) -> Millis {
 
 #[derive(Serialize, Deserialize)]
 enum Run<'a> {
-    /// Orders of one requester that rest on no review and approve no draft. All are repeats, or none is.
-    Plain(Tag, bool, Vec<PlainOrder>),
+    /// Orders of one requester and occasion that rest on no review and approve no draft.
+    Plain(Tag, Occasion, Vec<PlainOrder>),
     Other(Cow<'a, ErasureOrder>),
 }
 
@@ -48,13 +48,13 @@ pub(crate) fn serialize<S: Serializer>(
     serializer: S,
 ) -> Result<S::Ok, S::Error> {
     let is_plain = |order: &ErasureOrder| order.reviewed.is_none() && order.approves.is_none();
-    let terms = |order: &ErasureOrder| (order.requester, order.is_repeat);
+    let terms = |order: &ErasureOrder| (order.requester, order.occasion);
     let runs =
         orders.chunk_by(|one, next| is_plain(one) && is_plain(next) && terms(one) == terms(next));
     let runs = runs.map(|run| match is_plain(&run[0]) {
         true => Run::Plain(
             run[0].requester,
-            run[0].is_repeat,
+            run[0].occasion,
             run.iter().map(|it| it.pseudonym.into()).collect(),
         ),
         false => Run::Other(Cow::Borrowed(&run[0])),
@@ -68,10 +68,10 @@ pub(crate) fn deserialize<'de, D: Deserializer<'de>>(
     let mut orders = Vec::new();
     for run in Vec::<Run>::deserialize(deserializer)? {
         match run {
-            Run::Plain(requester, is_repeat, plain) => {
+            Run::Plain(requester, occasion, plain) => {
                 orders.extend(plain.into_iter().map(|it| ErasureOrder {
                     requester,
-                    is_repeat,
+                    occasion,
                     ..it.0
                 }));
             }
@@ -90,7 +90,10 @@ mod tests {
     fn orders_arrive_as_they_were_sent_and_plain_ones_take_only_their_pseudonyms() {
         let order = |number: u8| ErasureOrder {
             requester: Tag([number / 4; 6]),
-            is_repeat: number % 5 == 3,
+            occasion: Occasion {
+                case: (number > 20).then(Tag::default),
+                is_repeat: number % 5 == 3,
+            },
             reviewed: (number % 7 < 2).then(|| vec![Pseudonym([0; 16]); usize::from(number % 2)]),
             ..Pseudonym([number; 16]).into()
         };

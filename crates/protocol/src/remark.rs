@@ -13,7 +13,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Evidence, Position, Pseudonym, SiteId};
+use crate::{Evidence, Position, Pseudonym, SiteId, Tag};
 
 /// A [`Remark`], and the pair that it is on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,6 +100,9 @@ pub enum Remark {
     /// end, so the remark must say which it is. This is of the third vocabulary. The fourth also notes it on the
     /// drafts that it finds, so that none is lost for want of records.
     EnrolledEnd { is_lesser: bool },
+    /// On the pair of a number with itself: it was requested under this [case](crate::Occasion::case), and a chart with it was
+    /// left. This is of the fourth vocabulary.
+    Asked { case: Tag },
 }
 
 impl Remark {

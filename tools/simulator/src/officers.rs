@@ -75,7 +75,7 @@ pub(crate) fn confirm(
             .iter()
             .find(|each| each.waiting().pseudonym == pseudonym);
         ErasureOrder {
-            is_repeat: false,
+            occasion: Default::default(),
             pseudonym,
             reviewed: Some(shown.collect()),
             approves: waiting.map(|waiting| Box::new(waiting.link)),

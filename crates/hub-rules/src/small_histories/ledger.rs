@@ -133,7 +133,10 @@ impl Ledger {
             Step::Withdraw(one, other) => change(None, LinkAction::Withdraw(list(one, other))),
             Step::Request(id) | Step::Repeat(id) => {
                 let order = ErasureOrder {
-                    is_repeat: matches!(step, Step::Repeat(_)),
+                    occasion: Occasion {
+                        case: None,
+                        is_repeat: matches!(step, Step::Repeat(_)),
+                    },
                     ..pseudonym(id).into()
                 };
                 entry.erase(quotas, SITES[0], &[order]).is_ok()

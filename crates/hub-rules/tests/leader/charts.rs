@@ -505,15 +505,23 @@ fn a_new_request_for_a_number_opens_the_cancelled_drafts_of_its_carriers_and_a_r
     let mut script = with_charts(&[(10, 50, &[1])]);
     script.check_erasing(1, &[10], &[]);
     script.chart(20, 90, &[1]);
-    for _ in 0..3 {
+    let ask = |script: &mut Script, site, case, is_repeat| {
+        let case = Some(Tag([case; 6]));
+        let occasion = Occasion { case, is_repeat };
+        script.call(
+            site,
+            Call::Erase(vec![ErasureOrder {
+                occasion,
+                ..id(1).into()
+            }]),
+        );
+        script.fates()
+    };
+    for case in 0..3 {
         script.cancel_draft_of(20);
-        let repeat = ErasureOrder {
-            is_repeat: true,
-            ..id(1).into()
-        };
-        script.call(1, Call::Erase(vec![repeat]));
-        assert_eq!(script.fates(), [vec![10], vec![]]);
-        script.check_erasing(1, &[10], &[20]);
+        // The first case is known only to its site, and the later ones to the ledger.
+        assert_eq!(ask(&mut script, 2, case, case == 0), [vec![10], vec![]]);
+        assert_eq!(ask(&mut script, 1, case + 1, false), [[10], [20]]);
         assert_eq!(script.status(id(1)).unwrap().drafts.len(), 1);
     }
 }

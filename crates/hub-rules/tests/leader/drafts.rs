@@ -10,7 +10,7 @@ pub const STRANGER: Pseudonym = Pseudonym([10; 16]);
 
 fn approve(waiting: WaitingLink, reviewed: &[Pseudonym]) -> Call {
     Call::Erase(vec![ErasureOrder {
-        is_repeat: false,
+        occasion: Occasion::default(),
         pseudonym: waiting.waiting().pseudonym,
         reviewed: Some(reviewed.to_vec()),
         approves: Some(Box::new(waiting.link)),

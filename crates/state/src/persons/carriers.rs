@@ -6,7 +6,9 @@
 //! noted [`Remark::Crossed`] for that very request.
 
 use itertools::Itertools;
-use tamsin_protocol::{Evidence, LinkState, PatientLink, Position, Pseudonym, Relation, Remark};
+use tamsin_protocol::{
+    Evidence, LinkState, PatientLink, Position, Pseudonym, Relation, Remark, Tag,
+};
 
 use super::links::{Carrier, Graph, ends};
 use super::pair::Pair;
@@ -106,6 +108,15 @@ impl Pair {
 }
 
 impl Graph<'_> {
+    /// The cases under which `number` is [known](Remark::Asked) to have been requested.
+    pub fn cases_of(&self, number: Pseudonym) -> Vec<Tag> {
+        let case = |remark| match remark {
+            Remark::Asked { case } => Some(case),
+            _ => None,
+        };
+        self.pair([number; 2]).remarks().filter_map(case).collect()
+    }
+
     /// What each hospital has said of `chart` and `number`, even if that was withdrawn since.
     pub fn said_of(&self, chart: Pseudonym, number: Pseudonym) -> Vec<Carrier> {
         carriers_on(&self.pair(ends(chart, number)), chart, number)
