@@ -101,3 +101,17 @@ def test_an_erased_stay_is_kept_out_under_the_patients_other_ids(net: Federation
     assert fate(net, WHOLE, "anna", "first") == "suppressed"
     assert fate(net, TABLE, "anna", "1") == "stored"
     assert fate(net, WHOLE, "bob", "V-7781") == "stored"
+
+
+@pytest.mark.parametrize("merges", [["anna"], ["national|7"], ["anna", None]])
+def test_an_erased_stay_stays_out_of_a_chart_that_was_ever_merged_with_its_own(
+    net: Federation, merges: list[str | None]
+) -> None:
+    command("systems", "declare", net.folder / "site-1", "national")
+    net.persist("site-1", "/v1/charts", json={"charts": [{"id": "anna", "numbers": ["national|7"]}]})
+    fate(net, TABLE, "emergency", "V-7781")
+    tamsin.Client.from_cluster(net.folder).erase_stays([("emergency", "V-7781")])
+    for merge in merges:
+        charts = [{"id": "emergency", "merged": [merge] if merge else []}]
+        net.persist("site-1", "/v1/charts", json={"charts": charts})
+    assert [fate(net, TABLE, id, "V-7781") for id in ["anna", "stranger"]] == ["suppressed", "stored"]

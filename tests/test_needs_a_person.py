@@ -98,7 +98,7 @@ def test_few_requests_need_a_person(federation: Callable[..., Federation], by: s
     )
     print(f"{strangers} charts of other patients are erased.")
 
-    assert sum(in_the_end if by == "national number" else at_first) < 0.03 * REQUESTS
+    assert sum(at_first) < 0.03 * REQUESTS
     # Whoever needs no person is erased wherever a chart has the right number.
     due = [
         chart["id"]

@@ -28,7 +28,7 @@ def test_charts_are_compared_and_rows_are_counted_across_requests(
             tamsin.Chart("parted", ["n3"]),
         ]
     )
-    assert (len(charted.erasures), len(charted.drafts), charted.withdrawn) == (1, 1, [2])
+    assert (len(charted.erasures), len(charted.drafts), charted.withdrawn) == (0, 2, [2])
 
 
 def test_a_chart_refuses_one_number_in_place_of_a_list() -> None:

@@ -272,7 +272,9 @@ impl Truth {
         let is_cleared = |chart: Id| {
             let was_cancelled = |id| self.cancelled.iter().any(|ends| ends.contains(&id));
             let was_cleared = |id| {
-                self.cleared.contains(&[erased, id])
+                let is_linked = |other| self.is_among(&[&self.fed, &self.indexed], erased, other);
+                let is_asked = |other| other == erased || is_linked(other);
+                (self.cleared.iter()).any(|&[other, cleared]| cleared == id && is_asked(other))
                     || !self.is_wanted(erased, chart) && was_cancelled(id)
             };
             self.stated(chart).into_iter().any(was_cleared)

@@ -5,7 +5,7 @@ use tamsin_protocol::*;
 use crate::charts::{UNSTATED, assertion, id, with_charts};
 use crate::links::{add, withdraw};
 use crate::script::Script;
-use crate::unsourced_links::limited;
+use crate::unsourced_links::{limited, link};
 
 #[test]
 fn a_match_that_no_date_of_birth_confirms_is_a_draft_unless_its_number_was_asked_for() {
@@ -216,4 +216,61 @@ fn a_request_for_another_hospitals_patient_takes_no_stranger_who_names_that_id()
         }
         script.check_erasing(20, &[20], &[10]);
     }
+}
+
+#[test]
+fn a_contradiction_under_another_number_outweighs_a_feeds_link() {
+    let mut script = with_charts(&[(10, 50, &[1, 99]), (20, 90, &[99])]);
+    script.call(2, limited(link([20, 1])));
+    script.check_erasing(1, &[], &[10, 20]);
+}
+
+#[test]
+fn a_chart_that_states_only_a_year_joins_no_two_who_state_more() {
+    let mut script = with_charts(&[]);
+    for (chart, day, numbers) in [
+        (10, None, &[1, 2][..]),
+        (20, Some(3), &[1]),
+        (30, Some(7), &[2]),
+    ] {
+        let mut chart = assertion(chart, 50, numbers, Relation::Number);
+        for each in chart.others.iter_mut().chain([&mut chart.chart]) {
+            each.traits.0[2] = day.map(|day| Tag([day; 6]));
+        }
+        script.send_chart(chart, false);
+    }
+    script.check_erasing(10, &[10], &[20, 30]);
+}
+
+#[test]
+fn a_chart_whose_number_fell_with_a_cancelled_row_gets_a_draft() {
+    for asked in [2, 30] {
+        let mut script = with_charts(&[(10, 50, &[]), (30, 90, &[2])]);
+        script.check_erasing(10, &[10], &[]);
+        script.call(1, add(&[&[10, 20, 2].map(id)]));
+        script.cancel_draft_of(20);
+        script.cancel_draft_of(30);
+        script.chart(20, 90, &[2]);
+        script.call(1, Call::erase([id(asked)]));
+        let drafts = script.status(id(asked)).unwrap().drafts;
+        let mut waiting = drafts
+            .iter()
+            .flat_map(|&draft| script.hub.state().draft(draft));
+        assert!(
+            waiting.any(|each| each.waiting().pseudonym == id(20)),
+            "{asked}"
+        );
+    }
+}
+
+#[test]
+fn a_corrected_typo_holds_up_none_of_the_numbers_own_charts() {
+    let mut script = with_charts(&[
+        (10, 50, &[1]),
+        (20, 50, &[1]),
+        (21, 90, &[1]),
+        (30, 50, &[1]),
+    ]);
+    script.chart(21, 90, &[2]);
+    script.check_erasing(1, &[10, 20, 30], &[21]);
 }

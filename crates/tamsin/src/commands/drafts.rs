@@ -20,7 +20,7 @@ const NONE_CHOSEN: &str = "No such draft waits.";
 /// List, show, approve or cancel the erasures that wait for a second person
 ///
 /// A draft is a list of more patients than the site lets one person erase, or an identifier that
-/// was linked to an erased person by someone who could not erase it. Nothing in it is requested
+/// a link, a merge or a number connects with an erased person. Each says why it waits. Nothing in it is requested
 /// until it is approved. A link's draft is due 72 hours after it began to wait, and its records are
 /// left out of the model meanwhile.
 #[derive(clap::Args)]

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail, ensure};
-use tamsin_client::shapes::{Chart, Charts, IDS_MAX, Receipt, Systems as KnownSystems, Timestamp};
+use tamsin_client::shapes::{Chart, Charts, IDS_MAX, Systems as KnownSystems, Timestamp};
 use tamsin_client::{Client, retry_change};
 use tamsin_fhir::{Export, Identifier, Identity, Naming};
 use tamsin_protocol::PERSON_IDENTIFIERS_MAX;
@@ -48,10 +48,6 @@ pub fn spelt(system: &str, value: &str, naming: &Naming) -> String {
 
 fn has_numbers(chart: &Chart) -> bool {
     !chart.numbers.is_empty() || !chart.merged.is_empty()
-}
-
-fn announce(Receipt { id, .. }: &Receipt) {
-    eprintln!("A chart of an erased person opened the request {id}.");
 }
 
 /// The charts of an export, ready to send.
@@ -172,7 +168,6 @@ impl<'a> Assertions<'a> {
             };
             let reply = retry_change(PATIENCE, || site.assert_charts(&request)).await;
             let reply = reply.map_err(|error| blame(error, place_of))?;
-            reply.erasures.iter().for_each(announce);
             drafts.extend(reply.drafts);
             withdrawn.extend(reply.withdrawn.into_iter().filter_map(place_of));
             crowded.extend(reply.crowded.into_iter().filter_map(place_of));
