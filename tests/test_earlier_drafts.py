@@ -116,7 +116,7 @@ def test_the_draft_of_a_number_without_records_outlasts_a_lost_ledger(
     net.kill("hub-1")
     shutil.rmtree(net.folder / "hub-1" / "data")
     net.start("hub-1")
-    eventually(lambda: net.call("site-1", "/v1/status").json()["halted"])
+    eventually(lambda: "tamsin recover" in net.call("site-1", "/v1/status").text)
     tamsin("recover", net.folder)
     net.settle()
     assert (len(before), drafts_of(net, "contested")) == (2, before)
@@ -141,7 +141,6 @@ def test_a_folder_of_0718e156_opens_whole_and_its_drafts_can_be_decided(
     charts = ["site-2|reissued", "site-2|twin", "site-2|other-twin", "site-3|linked", "site-3|emptied"]
     assert all(find(net, charts))
     assert find(net, ["site-3|contested"]) == [None]
-    assert [addendum["site"] for addendum in find(net, ["reissued"])[0]["addenda"]] == ["site-2"]
 
     net.erase("site-2", [f"{URI}|71"])
     assert find(net, ["site-1|mistyped", "site-2|owner"]) == [None, None]

@@ -155,3 +155,10 @@ def test_the_first_day_of_1970_shows_no_two_charts_to_be_one_persons(net: Federa
         admit(net, id, {"birth_date": "1970-01-01"}, HERS)
     net.erase("site-1", ["anna"])
     assert (erased(net, "site-2|berta"), len(drafts(net))) == ([False], 1)
+
+
+def test_a_chart_that_is_linked_to_a_waiting_list_is_not_cleared_for_a_file(net: Federation) -> None:
+    assert net.call("site-1", "/v1/erasures", json={"patient_ids": [HERS], "draft_only": True}).status_code == 409
+    admit(net, "site-1|anna", ANNA, HERS)
+    reply = net.persist("site-1", "/v1/model/inputs/clearance", json={"patient_ids": ["anna", "bystander"]})
+    assert reply["cleared"] == [False, True]

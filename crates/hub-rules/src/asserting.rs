@@ -108,7 +108,7 @@ impl<'a> EntryBuilder<'a> {
         let hospital = self.state.governance().original(sender.author.site);
         let mut earlier = self.said_by(attempt, sender, chart);
         let is_erased = self.is_erased(chart);
-        let Some(assertion) = &admit(assertion, &earlier, is_erased) else {
+        let Some(assertion) = &admit(assertion, &earlier, is_erased, self.wall_ms) else {
             return Ok(None);
         };
         let mut gained = Vec::new();

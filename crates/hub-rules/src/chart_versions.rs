@@ -1,8 +1,9 @@
 //! Which of two versions of a chart counts.
 //!
-//! Only the times that the hospital states are compared, and never a hub's clock. A version that
+//! Only the times that the hospital states order them, and never a hub's clock. A version that
 //! cannot be shown to be later than a dated one may be an old file that is sent again. It may therefore
 //! take numbers and merges away, which only ever turns an erasure into a draft, but brings none back.
+//! The same goes for one that seems older than a version whose time has yet to come.
 
 use std::collections::BTreeMap;
 
@@ -11,6 +12,8 @@ use tamsin_protocol::{Asserted, Assertion, Evidence, Pseudonym, Relation, Traits
 /// The time that is assumed of a chart which has none. Once a chart has had a time, no undated version
 /// brings back what it has lost.
 const LONG_AGO_S: u32 = 0;
+/// Two sound clocks differ by no more than this.
+const CLOCK_SLACK_MS: u64 = 5 * 60 * 1_000;
 
 /// What counts of `new`, given what its hospital has said `earlier` of each of the chart's identifiers.
 /// Nothing if it is outdated.
@@ -18,6 +21,7 @@ pub(super) fn admit(
     new: &Assertion,
     earlier: &BTreeMap<Pseudonym, Evidence>,
     is_erased: bool,
+    wall_ms: u64,
 ) -> Option<Assertion> {
     let (mut admitted, chart) = (new.clone(), new.chart.identifier.pseudonym);
     let may_be_newer = |own: &&Evidence| own.updated_s.is_some() && own.updated_s >= new.updated_s;
@@ -46,7 +50,11 @@ pub(super) fn admit(
         }
         return Some(admitted);
     };
-    if new.updated_s.is_some() && new.updated_s < known.updated_s {
+    let is_ahead = |updated_s| u64::from(updated_s) * 1_000 > wall_ms + CLOCK_SLACK_MS;
+    if new.updated_s.is_some()
+        && new.updated_s < known.updated_s
+        && !known.updated_s.is_some_and(is_ahead)
+    {
         return None;
     }
     admitted.updated_s = known.updated_s;

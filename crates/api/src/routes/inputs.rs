@@ -12,6 +12,7 @@ use tamsin_protocol::Pseudonym;
 use crate::app::App;
 use crate::extract::{Object, Who, check_ids};
 use crate::problem::{Refusal, Result};
+use crate::review::Review;
 
 /// Clear patients or their stays for a file of the model's inputs
 ///
@@ -37,6 +38,9 @@ pub async fn clear_inputs(
     let mut drafted: BTreeSet<Pseudonym> = BTreeSet::new();
     for (_, list) in app.office.open_lists() {
         drafted.extend(list.patients.all());
+        // Links and charts may have come since the draft was made.
+        let review = Review::of(&app, list.patients.asked().to_vec()).await?;
+        drafted.extend(review.patients().all());
     }
     let (persons, _) = app.site.preview(&pseudonyms).await?;
     let barred = app

@@ -23,6 +23,11 @@ fn a_correction_that_is_ahead_of_the_hubs_clock_keeps_its_time() {
 }
 
 #[test]
+fn a_version_that_a_fast_clock_has_dated_keeps_no_correction_out() {
+    after(&[(Some(86_400), 50, &[1]), (Some(1), 90, &[2])]).check_erasing(10, &[10], &[20]);
+}
+
+#[test]
 fn only_a_later_version_brings_back_a_number_that_a_dated_chart_has_lost() {
     let resent_at = |time| after(&[(None, 50, &[1]), (Some(1), 50, &[2]), (time, 50, &[1])]);
     resent_at(None).check_erasing(10, &[10], &[20]);

@@ -3,8 +3,9 @@
 use tamsin_protocol::*;
 
 use crate::charts::{UNSTATED, assertion, id, with_charts};
+use crate::copies::vouch;
 use crate::links::{add, withdraw};
-use crate::script::Script;
+use crate::script::{LEASE_MS, Script};
 use crate::unsourced_links::{limited, link};
 
 #[test]
@@ -273,4 +274,25 @@ fn a_corrected_typo_holds_up_none_of_the_numbers_own_charts() {
     ]);
     script.chart(21, 90, &[2]);
     script.check_erasing(1, &[10, 20, 30], &[21]);
+}
+
+#[test]
+fn a_cancelled_draft_stands_whichever_of_two_numbers_comes_back() {
+    let mut lost = with_charts(&[(10, 50, &[1]), (20, 50, &[2]), (30, 90, &[1, 2])]);
+    lost.call(1, link([10, 20]));
+    lost.check_erasing(10, &[10, 20], &[30]);
+    lost.cancel_draft_of(30);
+    let mut recovered = Script::started(3, &[], false);
+    (1..=3).for_each(|site| recovered.show(lost.memory(site)));
+    let receipts = Vec::from_iter((1..=3).flat_map(|site| lost.receipts(site)));
+    for receipt in &receipts {
+        recovered.call(1, Call::RestoreRequests(vec![*receipt]));
+    }
+    (1..=3).for_each(|site| vouch(&mut recovered, site, &[]));
+    recovered.pass(LEASE_MS + 500, &[]);
+    lost.call(1, Call::RestoreRequests(receipts));
+    for script in [lost, recovered] {
+        assert!(!script.hub.state().is_halted());
+        assert_eq!(script.fates(), [vec![10, 20], vec![]]);
+    }
 }

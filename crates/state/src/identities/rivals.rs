@@ -110,7 +110,9 @@ impl Identities<'_> {
     ) -> Vec<Rivals> {
         let charts = self.graph.charts_with(number).map(|(_, chart, _)| chart);
         let near = charts.chain(self.graph.neighbours(number));
-        let erased = BTreeSet::from_iter(near.filter(|&id| id != number && self.is_erased(id)));
+        let erased = BTreeSet::from_iter(
+            near.filter(|&id| id != number && self.is_erased(id) && !self.is_returning(id)),
+        );
         if erased.is_empty() || !self.state.held_back(&[number]).is_empty() {
             return Vec::new();
         }
@@ -118,6 +120,14 @@ impl Identities<'_> {
         let pair_up = |erased| self.pair_up(erased, number, is_erased, others(erased).into_iter());
         let rivals = erased.into_iter().filter_map(pair_up).flatten();
         self.unasked(rivals.collect(), &BTreeSet::new())
+    }
+
+    /// Whether a halt is bringing the erasure of `id` back. The leader asks about its charts afterwards, when the
+    /// cancellations are back too.
+    fn is_returning(&self, id: Pseudonym) -> bool {
+        let is_linked = || self.erasing?.get(&id).map(|request| request.linked);
+        self.state.is_halted()
+            && is_linked().unwrap_or(self.state.erasures.unresolved(id).is_some())
     }
 
     /// Every chart that has or had `number`. A link to an erased number makes no carrier, and connects all the same.
@@ -201,7 +211,7 @@ impl Identities<'_> {
         Some(others.filter_map(pair_up).collect())
     }
 
-    /// Leaves out the charts that have had a draft for the same number and the same erased person, of whom the
+    /// Leaves out the charts that have had a draft, over any number, with the same erased person, of whom the
     /// identifiers in `person` are a part.
     fn unasked(&self, mut all: Vec<Rivals>, person: &BTreeSet<Pseudonym>) -> Vec<Rivals> {
         let (mut persons, mut drafted) = (BTreeMap::new(), BTreeSet::new());
@@ -210,12 +220,9 @@ impl Identities<'_> {
             let members = persons
                 .entry(erased)
                 .or_insert_with(|| &self.erased_person(erased).ids | person);
-            let was_asked = |&member: &Pseudonym| {
-                self.has_had_draft(spared, member)
-                    && (member == rivals.number
-                        || self.graph.get(ends(member, rivals.number)).is_some())
-            };
-            !members.iter().any(was_asked)
+            !members
+                .iter()
+                .any(|&member| self.has_had_draft(spared, member))
                 && !self.is_one_draft_enough(rivals)
                 && drafted.insert((spared, members.first().copied()))
         });

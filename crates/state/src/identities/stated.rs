@@ -49,7 +49,7 @@ pub struct Identities<'a> {
     pub(crate) state: &'a State,
     pub(crate) graph: Graph<'a>,
     /// What an entry that is not written yet erases.
-    erasing: Option<&'a HashMap<Pseudonym, ErasureRequest>>,
+    pub(super) erasing: Option<&'a HashMap<Pseudonym, ErasureRequest>>,
     /// False while a hospital that a recovery has left out may hold any shared identifier.
     knows_holders: bool,
     persons: RefCell<HashMap<Pseudonym, Rc<Person>>>,
@@ -188,9 +188,15 @@ impl Identities<'_> {
         }
         pair.carriers().into_iter().find_map(|said| {
             let (evidence, hospital) = (said.evidence, [said.evidence.hospital]);
+            // A server's address is confirmed in the same way as a national system, and still names that server's charts.
+            let names_a_chart = || {
+                is_one_system
+                    || self.is_shared(first.identifier(said.number).system)
+                        && !self.graph.said_of(said.number, said.number).is_empty()
+            };
             let statement = match evidence.relation {
                 Merged if evidence.is_local => Statement::Merge,
-                Merged if is_one_system && self.is_only_at(said.number, &hospital) => {
+                Merged if names_a_chart() && self.is_only_at(said.number, &hospital) => {
                     Statement::Merge
                 }
                 Number if evidence.is_local && self.has_one_owner(said.number) => {

@@ -229,7 +229,8 @@ async fn an_officer_is_no_second_person_to_the_reopened_draft_of_her_own_chart()
     elsewhere.erase(&ids(&number), State::Complete).await?;
     let sent = send(&officer, chart("A", HERS, &number)).await?;
     site.cancel_draft(&sent.drafts[0]).await?;
-    let again = elsewhere.erase(&ids(&number), State::Complete).await?;
+    let another = caller(&cluster, 2, "ben", Role::Erase)?;
+    let again = another.erase(&ids(&number), State::Complete).await?;
     let draft = &again[0].drafts[0];
     let review = site.draft(draft).await?.review;
     let approval = officer.approve_draft(draft, review.as_deref()).await;
