@@ -1,5 +1,5 @@
 """Anna is erased by her national number, with a chart that has her date of birth. A hospital then sends a chart with that number and one date after another.
-The replies show which date was hers.
+What the draft tells an officer shows which date was hers.
 
 It breaks no promise, since docs/security.md states that keyed hashes of a chart's sex and date of birth outlive the erasure.
 The cause is that the ledger keeps those hashes (`Traits` in crates/protocol/src/chart.rs), by which it tells her late charts from a stranger's.
@@ -17,16 +17,16 @@ DATES = ["1950-03-03", "1950-03-04", "1950-03-05"]
 def check() -> str:
     c = Cluster(2, 1)
 
-    def is_erased_unseen(site: str, chart: str, born: str | None) -> bool:
+    def agrees(site: str, chart: str, born: str | None) -> bool:
         charts = [{"id": chart, "numbers": ["national|4817263"], "birth_date": born}]
-        reply = c.ask(site, "/v1/charts", {"charts": charts})
-        return bool(reply.get("erasures"))
+        drafts = c.ask(site, "/v1/charts", {"charts": charts})["drafts"]
+        return any("dates of birth agree" in c.ask(site, f"/v1/drafts/{id}")["why_drafted"] for id in drafts)
 
     declare(c, "national")
     put(c, "site-1", rows("anna", [1, 2]) + rows("carl", [1, 2]))
-    is_erased_unseen("site-1", "anna", None if "control" in sys.argv else DATES[1])
+    agrees("site-1", "anna", None if "control" in sys.argv else DATES[1])
     erase(c, "site-1", "national|4817263")
-    match = next((born for born in DATES if is_erased_unseen("site-2", "guess", born)), None)
+    match = next((born for born in DATES if agrees("site-2", "guess", born)), None)
     need(match != DATES[1], "BUG: the federation still knows an erased patient's date of birth")
     return "ok"
 

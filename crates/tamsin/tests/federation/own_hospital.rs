@@ -118,7 +118,8 @@ async fn a_late_link_does_not_carry_an_erasure_over_a_load_tokens_link() -> Resu
     let id = forget_but_for_drafts(&cluster, "national|1").await?;
     assert_eq!(held(cluster.site(1)).await?, "ABCD");
     assert_eq!(held(cluster.site(3)).await?, "ABCD");
-    assert_eq!(cluster.site(2).erasure(id).await?.drafts.len(), 1);
+    // The first hospital's chart has had a draft since the late link, and now has the number's too.
+    assert_eq!(cluster.site(2).erasure(id).await?.drafts.len(), 2);
     Ok(())
 }
 
