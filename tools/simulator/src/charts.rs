@@ -125,6 +125,9 @@ fn both_ways<'a>(pairs: impl IntoIterator<Item = &'a Ends>) -> impl Iterator<Ite
 #[derive(Default)]
 struct History {
     erased: Patients,
+    erased_at: BTreeMap<Pseudonym, Position>,
+    /// Each chart with all that it has ever named as merged.
+    merged: BTreeSet<Ends>,
     /// Whether each chart has each number or duplicate, as a number or as a merge, and since when that is so.
     carries: BTreeMap<Ends, (Position, bool)>,
     /// The pairs of a chart and a number that it has ever had, or of two charts that an erasure has
@@ -217,6 +220,7 @@ impl Charts {
             ends.reverse();
         }
         let is_merged = said.relation == Relation::Merged;
+        self.history.merged.extend(is_merged.then_some(ends));
         let carries = said.relation == Relation::Number || is_merged;
         let known = self.history.carries.entry(ends).or_default();
         *known = (said.position, carries).max(*known);
@@ -314,7 +318,26 @@ impl Charts {
             |&chart: &Pseudonym| history.carries.get(&[chart, number]).is_some_and(|it| it.1);
         let said = Vec::from_iter(CHARTS.pseudonyms().filter(is_said));
         let is_theirs = |&end: &Pseudonym| said.iter().any(|&chart| owner(chart) == owner(end));
+        // What was on a chart when it was erased can no longer be corrected.
+        let is_against = |chart| {
+            let lost = history.carries.get(&[chart, number]).map(|it| it.0);
+            !is_theirs(&chart)
+                && lost
+                    .zip(history.erased_at.get(&chart))
+                    .is_some_and(|(lost, &erased)| !lost.precedes(erased))
+        };
+        // Such a chart may be another patient's, until an officer has decided that.
+        let waits = |&chart: &Pseudonym| {
+            let merged = history
+                .merged
+                .iter()
+                .filter(|&&[chart, other]| self.carries(chart, other));
+            both_ways(history.linked.iter().chain(merged))
+                .any(|[own, other]| own == chart && history.erased.has(other))
+        };
         (id == number || said.contains(&id))
+            && !CHARTS.pseudonyms().any(is_against)
+            && !said.iter().any(waits)
             && !history.erased.has(number)
             && said.iter().all(|&chart| self.surely_carries(chart, number))
             && !history.erased.pseudonyms().any(|erased| is_theirs(&erased))
@@ -330,6 +353,7 @@ impl Charts {
             return Ok(());
         }
         self.history.erased |= only;
+        self.history.erased_at.insert(id, request.position);
         let is_new = request.asked && !restored;
         let allowed = self.allowed.get(&request.position).copied();
         forbid(only - allowed.unwrap_or_default(), LinkViolation::Guessed)?;

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use itertools::{Itertools, iproduct};
-use tamsin_protocol::Relation::{Former, Number};
+use tamsin_protocol::Relation::{Former, Merged, Number, Own};
 use tamsin_protocol::{
     CARRIERS_MAX, Identifier, PERSON_IDENTIFIERS_MAX, PatientLink, Position, Pseudonym, SiteId, Tag,
 };
@@ -424,10 +424,14 @@ impl Identities<'_> {
             let ids = party.person.ids.iter().copied();
             let charts = Vec::from_iter(ids.clone().flat_map(|id| self.graph.said_of(id, id)));
             let said = charts.iter().chain(party.all());
-            // Records under the number itself are no second chart.
-            let holders = ids
-                .filter(|&id| id != party.number)
-                .flat_map(|id| self.holders(id));
+            // An id that no hospital calls its chart is that of whoever holds it, but the number itself is no second chart.
+            let is_named = |id| {
+                self.graph
+                    .charts_with(id)
+                    .any(|it| matches!(it.2, Own | Merged))
+            };
+            let unnamed = ids.filter(|&id| id != party.number && !is_named(id));
+            let holders = unnamed.flat_map(|id| self.holders(id));
             let local_system = |it: &Carrier| {
                 let (chart, pair) = (it.chart, self.pair(it.chart, it.number));
                 let is_local = |own: &Carrier| own.chart == chart && own.evidence.is_local;
