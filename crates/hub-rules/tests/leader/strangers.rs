@@ -3,9 +3,10 @@
 use tamsin_protocol::*;
 
 use crate::charts::{UNSTATED, assertion, id, with_charts};
+use crate::copies::vouch;
 use crate::links::{add, withdraw};
-use crate::script::Script;
-use crate::unsourced_links::limited;
+use crate::script::{LEASE_MS, Script};
+use crate::unsourced_links::{limited, link};
 
 #[test]
 fn a_match_that_no_date_of_birth_confirms_is_a_draft_unless_its_number_was_asked_for() {
@@ -103,11 +104,11 @@ fn a_draft_sets_aside_and_erases_what_is_stated_of_its_chart_and_crosses_no_numb
 }
 
 #[test]
-fn the_carriers_of_a_waiting_number_stay_in_the_model_if_its_draft_spares_them() {
+fn the_carriers_of_a_number_that_a_late_link_gives_the_patient_each_get_a_draft() {
     let mut script = with_charts(&[(20, 50, &[1]), (30, 90, &[1])]);
     script.check_erasing(10, &[10], &[]);
     script.call(1, add(&[&[id(10), id(1)]]));
-    assert_eq!(script.hub.state().set_aside_at(SiteId(2)), []);
+    assert_eq!(script.fates(), [vec![10], vec![1, 20, 30]]);
 }
 
 #[test]
@@ -215,5 +216,83 @@ fn a_request_for_another_hospitals_patient_takes_no_stranger_who_names_that_id()
             script.call(1, limited(add(&[&[id(10), id(20)]])));
         }
         script.check_erasing(20, &[20], &[10]);
+    }
+}
+
+#[test]
+fn a_contradiction_under_another_number_outweighs_a_feeds_link() {
+    let mut script = with_charts(&[(10, 50, &[1, 99]), (20, 90, &[99])]);
+    script.call(2, limited(link([20, 1])));
+    script.check_erasing(1, &[], &[10, 20]);
+}
+
+#[test]
+fn a_chart_that_states_only_a_year_joins_no_two_who_state_more() {
+    let mut script = with_charts(&[]);
+    for (chart, day, numbers) in [
+        (10, None, &[1, 2][..]),
+        (20, Some(3), &[1]),
+        (30, Some(7), &[2]),
+    ] {
+        let mut chart = assertion(chart, 50, numbers, Relation::Number);
+        for each in chart.others.iter_mut().chain([&mut chart.chart]) {
+            each.traits.0[2] = day.map(|day| Tag([day; 6]));
+        }
+        script.send_chart(chart, false);
+    }
+    script.check_erasing(10, &[10], &[20, 30]);
+}
+
+#[test]
+fn a_chart_whose_number_fell_with_a_cancelled_row_gets_a_draft() {
+    for asked in [2, 30] {
+        let mut script = with_charts(&[(10, 50, &[]), (30, 90, &[2])]);
+        script.check_erasing(10, &[10], &[]);
+        script.call(1, add(&[&[10, 20, 2].map(id)]));
+        script.cancel_draft_of(20);
+        script.cancel_draft_of(30);
+        script.chart(20, 90, &[2]);
+        script.call(1, Call::erase([id(asked)]));
+        let drafts = script.status(id(asked)).unwrap().drafts;
+        let mut waiting = drafts
+            .iter()
+            .flat_map(|&draft| script.hub.state().draft(draft));
+        assert!(
+            waiting.any(|each| each.waiting().pseudonym == id(20)),
+            "{asked}"
+        );
+    }
+}
+
+#[test]
+fn a_corrected_typo_holds_up_none_of_the_numbers_own_charts() {
+    let mut script = with_charts(&[
+        (10, 50, &[1]),
+        (20, 50, &[1]),
+        (21, 90, &[1]),
+        (30, 50, &[1]),
+    ]);
+    script.chart(21, 90, &[2]);
+    script.check_erasing(1, &[10, 20, 30], &[21]);
+}
+
+#[test]
+fn a_cancelled_draft_stands_whichever_of_two_numbers_comes_back() {
+    let mut lost = with_charts(&[(10, 50, &[1]), (20, 50, &[2]), (30, 90, &[1, 2])]);
+    lost.call(1, link([10, 20]));
+    lost.check_erasing(10, &[10, 20], &[30]);
+    lost.cancel_draft_of(30);
+    let mut recovered = Script::started(3, &[], false);
+    (1..=3).for_each(|site| recovered.show(lost.memory(site)));
+    let receipts = Vec::from_iter((1..=3).flat_map(|site| lost.receipts(site)));
+    for receipt in &receipts {
+        recovered.call(1, Call::RestoreRequests(vec![*receipt]));
+    }
+    (1..=3).for_each(|site| vouch(&mut recovered, site, &[]));
+    recovered.pass(LEASE_MS + 500, &[]);
+    lost.call(1, Call::RestoreRequests(receipts));
+    for script in [lost, recovered] {
+        assert!(!script.hub.state().is_halted());
+        assert_eq!(script.fates(), [vec![10, 20], vec![]]);
     }
 }
