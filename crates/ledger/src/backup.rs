@@ -7,7 +7,7 @@ use std::io::ErrorKind;
 use std::path::Path;
 
 use crate::Error;
-use crate::archive::{Archive, Role, SEAL, SEGMENTS, segment_files};
+use crate::archive::{Archive, Role, SEAL, SEGMENTS, records_in, segment_files};
 use crate::error::At;
 
 /// A hub may cut or mend its archive under a copy, which the next try then does not meet.
@@ -62,6 +62,13 @@ pub fn verify(dir: &Path) -> Result<(), Error> {
         }
     }
     Ok(())
+}
+
+/// Each entry that the bytes of a `segment` have before any damage, with its log index. A file whose `name`
+/// is not that of a segment has none.
+pub fn entries_in<'a>(name: &str, segment: &'a [u8]) -> impl Iterator<Item = (u64, &'a [u8])> {
+    let stem = Path::new(name).file_stem().and_then(|stem| stem.to_str());
+    records_in(stem.and_then(|stem| stem.parse().ok()), segment)
 }
 
 #[cfg(test)]

@@ -46,7 +46,7 @@ pub fn is_stamped_current(dir: &Path) -> bool {
 
 /// Whether `dir` has a stamp that is not its own, as after a restore. A revoked stamp is simply gone.
 pub fn has_copied_stamp(dir: &Path) -> bool {
-    dir.join(NAME).exists() && !is_stamped_current(dir)
+    tamsin_files::exists(&dir.join(NAME)).unwrap_or(true) && !is_stamped_current(dir)
 }
 
 /// Marks `dir` as the one in use. A copy is known for one even if it is written over the original,
@@ -83,22 +83,14 @@ pub(crate) fn read(dir: &Path) -> Option<Stamp> {
 /// differ has to replace it.
 pub(crate) fn renew(dir: &Path, stamp: Stamp) -> Result<(), Error> {
     let draft = dir.join("stamp.draft");
-    let write = || {
-        let mut file = File::create(&draft)?;
-        file.write_all(&checked::encode(&(identity(&file)?, stamp)))?;
-        file.sync_all()?;
-        fs::rename(&draft, dir.join(NAME))
-    };
-    write().at(&draft)?;
-    dir.ancestors().take(2).try_for_each(sync)
+    let fill = |file: &mut File| file.write_all(&checked::encode(&(identity(file)?, stamp)));
+    tamsin_files::replace(&dir.join(NAME), &draft, fill).at(&draft)?;
+    dir.parent().map_or(Ok(()), sync)
 }
 
 /// Has `dir` pass for a copy from now on. The etcd member of such a folder is never started again.
 pub fn revoke(dir: &Path) -> Result<(), Error> {
-    match fs::remove_file(dir.join(NAME)) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        removed => removed.at(dir).and_then(|()| sync(dir)),
-    }
+    tamsin_files::remove(&dir.join(NAME)).at(dir)
 }
 
 fn identity(file: &File) -> io::Result<Identity> {

@@ -40,6 +40,7 @@ impl Node {
         } else if folder.join(files::HUB_SETTINGS).exists() {
             HubConfig::read(folder).map(Self::Hub)
         } else {
+            owner::require_no_restore(&folder.join(files::DATA))?;
             Err(Error::Refused(format!(
                 "{} has no site.toml or hub.toml; name one node's folder, such as DIR/site-1 \
                  after `tamsin init DIR`",
@@ -83,7 +84,7 @@ impl Node {
     /// Refuses to go on if the disk of its data is not mounted. Writes nothing.
     pub fn check_disks(&self) -> Result<(), Error> {
         let (data_dir, _) = self.data_folders();
-        mounts::check(data_dir.parent().unwrap_or(data_dir), None)
+        mounts::check_data(data_dir.parent().unwrap_or(data_dir))
     }
 
     /// The same, and refuses data that is half restored, or that another node or a later release wrote.

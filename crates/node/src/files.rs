@@ -1,6 +1,7 @@
 //! The files of a node's folder, and how they are read and written.
 
 use std::fs::{self, File, OpenOptions};
+use std::hash::BuildHasher;
 use std::io::Write;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
@@ -72,17 +73,20 @@ pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
 /// one or all of the new.
 pub fn replace(path: &Path, text: &str) -> Result<(), Error> {
     let folder = path.parent().unwrap_or(path);
-    let write = || {
-        let mut file = tempfile::NamedTempFile::new_in(folder)?;
+    let fill = |file: &mut File| {
         // When root runs the command, the node's own user must still be able to read the result.
         let old = fs::metadata(path).or_else(|_| fs::metadata(folder.join(IDENTITY_KEY)))?;
         std::os::unix::fs::fchown(&file, Some(old.uid()), None)?;
-        file.write_all(text.as_bytes())?;
-        file.as_file().sync_all()?;
-        file.persist(path)?;
-        File::open(folder)?.sync_all()
+        file.write_all(text.as_bytes())
     };
-    write().map_err(Error::file(path))
+    let replaced = tamsin_files::replace(path, &draft_of(path), fill);
+    replaced.map(drop).map_err(Error::file(path))
+}
+
+/// A name beside `path` that no other writer has, since commands and the node may write at once.
+pub fn draft_of(path: &Path) -> PathBuf {
+    let number = std::hash::RandomState::new().hash_one(path);
+    path.with_file_name(format!(".draft-{number:016x}"))
 }
 
 /// Enough of a file's metadata to notice that it was changed, replaced or removed.

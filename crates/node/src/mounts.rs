@@ -5,7 +5,7 @@
 //! purge reaches. So a node notes the mounts that it has used, outside the folders that they hold.
 
 use std::ffi::OsString;
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::MetadataExt;
@@ -18,12 +18,12 @@ use crate::error::require;
 use crate::files::DATA;
 
 /// In the node's folder.
-const NOTE: &str = "mounts.json";
+pub const NOTE: &str = "mounts.json";
 /// In the data folder, where the node's folder cannot be written. It has the path alone.
 const MIRROR_NOTE: &str = "mirror-mount-point";
 
 /// Paths inside the node's folder are relative to it, so that it can be moved.
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Mount {
     /// The data folder, or a mirror.
     needed_by: PathBuf,
@@ -36,14 +36,17 @@ struct Mount {
 enum Kind {
     /// Another file system than its parent's. A sandbox's bind mount cannot pass for this.
     Disk,
-    /// A folder of the same file system.
+    /// Another folder of the same file system.
+    Folder,
+    /// Earlier releases noted this for such a folder, but also for one that a sandbox had bound onto
+    /// itself. The next start finds out which it is.
     Bind,
 }
 
-/// Refuses to go on if the data of the node in `folder`, or its `mirror`, once had a mount that is
-/// not there now. Writes nothing.
-pub fn check(folder: &Path, mirror: Option<&Path>) -> Result<(), Error> {
-    checked_note(folder, mirror).map(drop)
+/// Refuses to go on if the data of the node in `folder` once had a mount that is not there now.
+/// Writes nothing.
+pub fn check_data(folder: &Path) -> Result<(), Error> {
+    checked_note(folder, None).map(drop)
 }
 
 fn checked_note(folder: &Path, mirror: Option<&Path>) -> Result<Vec<Mount>, Error> {
@@ -73,18 +76,19 @@ fn checked_note(folder: &Path, mirror: Option<&Path>) -> Result<Vec<Mount>, Erro
     Ok(noted)
 }
 
-/// Makes that [`check`], and notes the mounts that the two folders have.
+/// Makes [that check](check_data) for the `mirror` too, and notes the mounts that the two folders have.
 pub fn require_mounted(folder: &Path, mirror: Option<&Path>) -> Result<(), Error> {
     let mut noted = checked_note(folder, mirror)?;
     let (note, data) = (folder.join(NOTE), folder.join(DATA));
-    let (mirror_note, count) = (data.join(MIRROR_NOTE), noted.len());
+    let (mirror_note, before) = (data.join(MIRROR_NOTE), noted.clone());
+    noted.retain(|it| it.kind != Kind::Bind || !is_mount_root(&folder.join(&it.point)));
     let roots = [&*data].into_iter().chain(mirror);
     for mount in roots.flat_map(|root| mounts_of(folder, root)) {
         if !noted.contains(&mount) {
             noted.push(mount);
         }
     }
-    if noted.len() == count {
+    if noted == before {
         return Ok(());
     }
     let json = serde_json::to_vec_pretty(&noted).map_err(io::Error::from);
@@ -108,7 +112,9 @@ pub fn require_mounted(folder: &Path, mirror: Option<&Path>) -> Result<(), Error
 fn require_mount(point: &Path, kind: Kind, note: &Path) -> Result<(), Error> {
     let found = kind_of(point);
     require(
-        found == Some(kind) || found == Some(Kind::Disk),
+        found == Some(kind)
+            || found == Some(Kind::Disk)
+            || kind == Kind::Bind && is_mount_root(point),
         format_args!(
             "a disk that this node has used is not mounted at {}; mount it or its replacement \
              there, or delete {} if the node needs no such disk any more",
@@ -148,7 +154,52 @@ fn kind_of(path: &Path) -> Option<Kind> {
     if own.dev() != fs::metadata(path.parent()?).ok()?.dev() {
         return Some(Kind::Disk);
     }
-    is_mount_root(path).then_some(Kind::Bind)
+    (is_mount_root(path) && !is_bound_onto_itself(path)).then_some(Kind::Folder)
+}
+
+/// Whether the mount at `path` only shows the folder that lies there anyway. systemd makes such a mount
+/// for each of a unit's `ReadWritePaths`, and no process outside that unit sees it.
+fn is_bound_onto_itself(path: &Path) -> bool {
+    let Ok((real, table)) = path
+        .canonicalize()
+        .and_then(|it| Ok((it, fs::read("/proc/self/mountinfo")?)))
+    else {
+        return false;
+    };
+    let beneath = real
+        .parent()
+        .and_then(|parent| place_on_disk(&table, parent));
+    let beneath = beneath
+        .zip(real.file_name())
+        .map(|(parent, name)| parent.join(name));
+    beneath.is_some() && beneath == place_on_disk(&table, &real)
+}
+
+/// Where the folder at `path` lies within its file system, by the kernel's `table` of mounts.
+fn place_on_disk(table: &[u8], path: &Path) -> Option<PathBuf> {
+    let mounts = table.split(|&byte| byte == b'\n').filter_map(|line| {
+        let mut fields = line.split(|&byte| byte == b' ').skip(3).map(unescaped);
+        let (root, point) = (fields.next()?, fields.next()?);
+        Some((
+            point.components().count(),
+            root.join(path.strip_prefix(&point).ok()?),
+        ))
+    });
+    // Of the mounts at one point, the last lies on top.
+    mounts
+        .max_by_key(|&(depth, _)| depth)
+        .map(|(_, place)| place)
+}
+
+/// The table has three octal digits after a backslash for each space, and for a few other bytes.
+fn unescaped(field: &[u8]) -> PathBuf {
+    let mut parts = field.split(|&byte| byte == b'\\');
+    let mut bytes = parts.next().unwrap_or_default().to_vec();
+    for (digits, rest) in parts.filter_map(|part| part.split_at_checked(3)) {
+        bytes.push(digits.iter().fold(0, |byte, digit| byte << 3 | digit & 7));
+        bytes.extend(rest);
+    }
+    OsString::from_vec(bytes).into()
 }
 
 #[cfg(target_os = "linux")]
@@ -163,12 +214,7 @@ fn is_mount_root(_: &Path) -> bool {
     false
 }
 
-/// Durably, and all or nothing.
 fn write(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let folder = path.parent().unwrap_or(path);
-    let mut file = tempfile::NamedTempFile::new_in(folder)?;
-    file.write_all(bytes)?;
-    file.as_file().sync_all()?;
-    file.persist(path)?;
-    File::open(folder)?.sync_all()
+    let draft = crate::files::draft_of(path);
+    tamsin_files::replace(path, &draft, |file| file.write_all(bytes)).map(drop)
 }

@@ -102,7 +102,7 @@ pub fn claim(folder: &Path, node: &str, identity: &VerifyingKey) -> Result<(), E
 pub fn require_no_restore(folder: &Path) -> Result<(), Error> {
     let note = folder.join(RESTORE_UNDER_WAY);
     require(
-        !note.exists(),
+        !tamsin_files::exists(&note).map_err(Error::file(&note))?,
         format_args!(
             "a restore of this node is under way or was cut short; run `tamsin restore` again, or \
              delete {} to go without the rest of it",

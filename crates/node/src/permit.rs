@@ -4,7 +4,7 @@
 //! first start uses something up. The permit lies in `data/`, so no backup of the keys has it. It
 //! expires, because a copy of the new folder may be kept, and be used to rebuild a machine.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io;
 use std::path::Path;
 
@@ -29,10 +29,7 @@ pub fn is_valid(data_dir: &Path, wall_ms: u64) -> bool {
 
 /// Durably uses the permit up, if the hub has one.
 pub fn spend(data_dir: &Path) -> io::Result<()> {
-    match fs::remove_file(data_dir.join(FILE)) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        removed => removed.and_then(|()| File::open(data_dir)?.sync_all()),
-    }
+    tamsin_files::remove(&data_dir.join(FILE))
 }
 
 #[cfg(test)]

@@ -144,13 +144,13 @@ pub(crate) fn write(
 ) -> io::Result<()> {
     let content = toml::to_string(content).map_err(io::Error::other)?;
     let path = folder.join(file);
-    let temporary = path.with_extension("new");
-    fs::write(
-        &temporary,
-        format!("{preamble}format = {FORMAT}\n\n{content}"),
-    )?;
-    fs::File::open(&temporary)?.sync_all()?;
-    fs::rename(temporary, path)
+    let text = format!("{preamble}format = {FORMAT}\n\n{content}");
+    let fill = |file: &mut fs::File| {
+        // When root installs a learner, the node's own user must be able to read how it is started.
+        file.set_permissions(std::os::unix::fs::PermissionsExt::from_mode(0o644))?;
+        io::Write::write_all(file, text.as_bytes())
+    };
+    tamsin_files::replace(&path, &path.with_extension("new"), fill).map(drop)
 }
 
 #[cfg(test)]

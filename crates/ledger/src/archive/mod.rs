@@ -30,8 +30,8 @@ use catalog::Catalog;
 pub(crate) use mend::SegmentCopy;
 use recover::recover;
 use seal::{End, Seal};
-pub(crate) use segment::sync;
 use segment::{FIRST_RECORD, Segment};
+pub(crate) use segment::{records_in, sync};
 
 /// A segment that has reached this size takes no more entries. All hubs must agree on it, or they
 /// could not mend each other's files.

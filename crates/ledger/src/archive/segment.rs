@@ -10,12 +10,11 @@
 //! verifies an entry.
 
 use std::fs::{self, File};
-use std::io::{self, BufReader, Read, Seek, SeekFrom};
+use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use rustix::fs::{Advice, fadvise};
 
 use super::{LINK_BYTES, Link, Tip};
 use crate::Error;
@@ -61,10 +60,8 @@ impl Segment {
     /// Durably creates the empty segment that follows `tip`. It appears whole or not at all.
     pub fn create(dir: &Path, tip: Tip) -> Result<Self, Error> {
         let (segment, draft) = (Self::at(dir, tip.length + 1), dir.join("draft"));
-        fs::write(&draft, start(tip)).at(&draft)?;
-        sync(&draft)?;
-        fs::rename(&draft, &segment.path).at(&segment.path)?;
-        sync(dir)?;
+        let fill = |file: &mut File| file.write_all(&start(tip));
+        tamsin_files::replace(&segment.path, &draft, fill).at(&segment.path)?;
         Ok(segment)
     }
 
@@ -86,7 +83,7 @@ impl Segment {
             file => file.at(&self.path)?,
         };
         // The kernel's cache would hide rot on the disk.
-        _ = fadvise(&file, 0, None, Advice::DontNeed);
+        tamsin_files::drop_cache(&file);
         let mut bytes = vec![0; file.metadata().at(&self.path)?.len() as usize];
         if file.read_exact_at(&mut bytes, 0).is_err() {
             for (block, offset) in bytes
@@ -105,7 +102,7 @@ impl Segment {
     pub fn verify(&self, end: Tip) -> Result<(Tip, usize), Error> {
         let file = self.reader(self.first)?;
         // The kernel's cache would hide rot on the disk.
-        _ = fadvise(&file, 0, None, Advice::DontNeed);
+        tamsin_files::drop_cache(&file);
         let (mut file, mut bytes_read) = (BufReader::new(file), 0);
         // What cannot be read is left out, and so found damaged.
         let mut read_onto = |bytes: &mut Vec<u8>, count: usize| {
@@ -248,7 +245,7 @@ impl Segment {
 
 /// Makes a file's contents, or a folder's names, durable.
 pub(crate) fn sync(path: &Path) -> Result<(), Error> {
-    File::open(path).and_then(|file| file.sync_all()).at(path)
+    tamsin_files::sync(path).at(path)
 }
 
 /// What comes before the first record of the segment that follows `tip`.
@@ -294,4 +291,18 @@ pub(super) fn parse_record(bytes: &[u8], tip: Tip) -> Option<(&[u8], Tip)> {
     let (entry, rest) = bytes[HEADER_BYTES..].split_at_checked(length)?;
     let (link, next): (&Link, _) = (rest.first_chunk()?, tip.after(entry));
     (*link == next.link).then_some((entry, next))
+}
+
+/// The log index and the entry of each record in a segment that begins with the entry at `first`.
+pub(crate) fn records_in(first: Option<u64>, segment: &[u8]) -> impl Iterator<Item = (u64, &[u8])> {
+    let before = first
+        .and_then(|first| first.checked_sub(1))
+        .zip(start_link(segment));
+    let mut tip = before.map(|(length, link)| Tip { length, link });
+    let mut rest = segment.get(FIRST_RECORD as usize..).unwrap_or_default();
+    std::iter::from_fn(move || {
+        let (entry, next) = parse_record(rest, tip?)?;
+        (rest, tip) = (&rest[record_bytes(entry.len())..], Some(next));
+        Some((next.length, entry))
+    })
 }

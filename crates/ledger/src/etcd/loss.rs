@@ -46,7 +46,7 @@ impl Losses {
 /// Appends the mark at `tip`, if a cut is still without one. If another write wins, call it again.
 pub(super) async fn mark_cut(replica: &Replica, tip: Tip) -> Result<(), Error> {
     let path = &replica.losses.unmarked;
-    if !path.exists() {
+    if !tamsin_files::exists(path).at(path)? {
         return Ok(());
     }
     if let Some(mark) = replica.losses.mark_after(tip) {
