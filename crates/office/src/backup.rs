@@ -6,14 +6,15 @@
 //! provided that the header is the same before and after.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Read};
-use std::path::Path;
+use std::io;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
+use tamsin_files::{exists, if_present};
 
-use crate::database::{FILE, LOG_FILE};
+use crate::database::{Database, FILE, Fault, LOG_FILE};
 
 /// The files of a trail's database, in the order of copying.
 pub const FILES: [&str; 2] = [FILE, LOG_FILE];
@@ -53,33 +54,125 @@ impl Extent {
     }
 }
 
-/// Copies the database in the folder `from` to the folder `to`, with every event that was durable when
-/// this was called. Returns its extent, unless it is damaged or there is none.
-pub fn copy(from: &Path, to: &Path, patience: Duration) -> io::Result<Option<Extent>> {
-    copy_while(from, to, patience, || ())
+/// What a backup has got of a trail.
+#[derive(Default)]
+pub struct Copied {
+    /// Nothing if the site has no trail.
+    pub extent: Option<Extent>,
+    /// The folders whose copy of the trail is damaged.
+    pub damaged: Vec<PathBuf>,
+    /// Whether that may have cost any line.
+    pub may_lack_lines: bool,
 }
 
-/// The same, and calls `meanwhile` after copying each file.
+/// Makes a sound database in the folder `to`, with every event that was durable in the site's `own` folder
+/// or in its `mirror` when this was called. It uses the empty folder `spare`.
+pub fn copy(
+    own: &Path,
+    mirror: Option<&Path>,
+    [to, spare]: [&Path; 2],
+    patience: Duration,
+) -> io::Result<Copied> {
+    unite(own, mirror, [to, spare], patience).map_err(io::Error::other)
+}
+
+/// What was found in one of the site's folders.
+enum Found {
+    Nothing,
+    Sound(Database),
+    Damaged,
+}
+
+fn unite(
+    own: &Path,
+    mirror: Option<&Path>,
+    [to, spare]: [&Path; 2],
+    patience: Duration,
+) -> Result<Copied, Fault> {
+    let fetch = |from: &Path, to: &Path| {
+        let was_read = copy_while(from, to, patience, || ())?;
+        if !exists(&to.join(FILE))? {
+            return Ok(Found::Nothing);
+        }
+        match Database::open_sound(to) {
+            Ok(database) if was_read => Ok(Found::Sound(database)),
+            Err(fault) if !fault.is_damage() => Err(fault),
+            _ => Ok(Found::Damaged),
+        }
+    };
+    let fetch_mirror = || mirror.map_or(Ok(Found::Nothing), |mirror| fetch(mirror, spare));
+    let (mut second, first) = (fetch_mirror()?, fetch(own, to)?);
+    if matches!(first, Found::Damaged) {
+        // The sound copy must be the later one, or it would seem to lack the newest lines.
+        drop(second);
+        second = fetch_mirror()?;
+    }
+    let both = [(Some(own), &first), (mirror, &second)].into_iter();
+    let damaged = both.filter(|(_, found)| matches!(found, Found::Damaged));
+    let damaged = Vec::from_iter(damaged.filter_map(|(folder, _)| folder.map(Path::to_owned)));
+    // A sound copy stands in for a damaged one only if it has every line that is left of that.
+    let may_lack_lines = match (first, second) {
+        (Found::Nothing, Found::Nothing) => return Ok(Copied::default()),
+        (Found::Sound(_), Found::Nothing) => false,
+        (Found::Sound(first), Found::Sound(second)) => {
+            second.scan(|rows| first.insert(rows)).map(|()| false)?
+        }
+        (Found::Sound(first), Found::Damaged) => first.take_salvage(spare)? > 0,
+        (_, Found::Sound(second)) => {
+            let was_behind = second.take_salvage(to)? > 0;
+            drop(second);
+            take_over(spare, to).map(|()| was_behind)?
+        }
+        (_, _) => {
+            let fresh = spare.join("salvaged");
+            let database = Database::open(&fresh)?;
+            database.take_salvage(to)?;
+            database.take_salvage(spare)?;
+            drop(database);
+            take_over(&fresh, to).map(|()| true)?
+        }
+    };
+    Ok(Copied {
+        extent: Some(Extent::up_to(i64::MAX, to)?),
+        damaged,
+        may_lack_lines,
+    })
+}
+
+/// Replaces the database in `to` by that in `from`.
+fn take_over(from: &Path, to: &Path) -> io::Result<()> {
+    clear(to).and_then(|()| Database::move_files(from, to))
+}
+
+fn clear(folder: &Path) -> io::Result<()> {
+    (FILES.iter()).try_for_each(|name| if_present(fs::remove_file(folder.join(name))).map(drop))
+}
+
+/// Copies the files of one database, and calls `meanwhile` after each. Returns whether all of them could
+/// be read.
 fn copy_while(
     from: &Path,
     to: &Path,
     patience: Duration,
     mut meanwhile: impl FnMut(),
-) -> io::Result<Option<Extent>> {
+) -> io::Result<bool> {
     let (folder, deadline) = (File::open(from)?, Instant::now() + patience);
-    fs::create_dir_all(to)?;
     loop {
         // This asks the site to put off its checkpoints. The copy is sound without that, but a long
         // trail of a busy site would never be finished in time.
         _ = folder.try_lock_shared();
-        let header = log_header(from)?;
+        let (header, mut was_read) = (log_header(from)?, true);
+        clear(to)?;
         for name in FILES {
-            if_present(fs::copy(from.join(name), to.join(name)))?;
+            if let Some(file) = if_present(File::open(from.join(name)))? {
+                tamsin_files::drop_cache(&file);
+                let (bytes, mut copy) = (0..file.metadata()?.len(), File::create(to.join(name))?);
+                was_read &= tamsin_files::copy_around(&file, bytes, &mut copy)?;
+            }
             meanwhile();
         }
         if log_header(from)? == header {
-            drop(folder);
-            return Ok(Extent::up_to(i64::MAX, to).ok());
+            return Ok(was_read);
         }
         if Instant::now() > deadline {
             return Err(io::Error::other(
@@ -98,24 +191,19 @@ pub(crate) fn is_under_way(folder: &Path) -> bool {
 fn log_header(folder: &Path) -> io::Result<Vec<u8>> {
     let mut header = Vec::new();
     if let Some(log) = if_present(File::open(folder.join(LOG_FILE)))? {
-        log.take(LOG_HEADER_BYTES).read_to_end(&mut header)?;
+        tamsin_files::copy_around(&log, 0..LOG_HEADER_BYTES, &mut header)?;
     }
     Ok(header)
 }
 
-fn if_present<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
-    match outcome {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        outcome => outcome.map(Some),
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::FileExt;
+
     use tamsin_client::shapes::{Action, Event};
 
     use super::*;
-    use crate::database::{Database, Row};
+    use crate::database::Row;
 
     fn add(database: &Database, ids: std::ops::Range<i64>) {
         let rows = Vec::from_iter(ids.map(|id| Row::new(id, Event::anonymous(Action::Started))));
@@ -161,9 +249,48 @@ mod tests {
             add(&database, next..next + 10_000);
             next += 10_000;
         };
-        let extent = copy_while(site.path(), copy.path(), Duration::ZERO, meanwhile);
-        assert!(extent.unwrap().is_some());
+        assert!(copy_while(site.path(), copy.path(), Duration::ZERO, meanwhile).unwrap());
         assert_eq!(events_in(copy.path()), 10_001);
+    }
+
+    fn copied(own: &Path, mirror: Option<&Path>, to: &Path) -> Copied {
+        let spare = tempfile::tempdir().unwrap();
+        copy(own, mirror, [to, spare.path()], Duration::ZERO).unwrap()
+    }
+
+    #[test]
+    fn a_copy_has_every_line_that_is_sound_somewhere_and_says_if_any_may_be_lost() {
+        // How many lines each folder has, and which of its pages is damaged.
+        for (own, mirror, may_lack_lines) in [
+            ((300, None), (200, None), false),
+            ((200, None), (300, None), false),
+            ((300, Some(5)), (300, None), false),
+            ((300, None), (300, Some(0)), false),
+            ((300, Some(5)), (200, None), true),
+            ((200, None), (300, Some(5)), true),
+            ((300, Some(5)), (300, Some(9)), true),
+        ] {
+            let folders = [own, mirror].map(|(lines, bad_page): (i64, Option<u64>)| {
+                let folder = tempfile::tempdir().unwrap();
+                let database = Database::open(folder.path()).unwrap();
+                add(&database, 1..lines + 1);
+                database.checkpoint_now();
+                drop(database);
+                fs::remove_file(folder.path().join(LOG_FILE)).unwrap();
+                let file = File::options().write(true).open(folder.path().join(FILE));
+                if let Some(page) = bad_page {
+                    file.unwrap()
+                        .write_all_at(&[9; 1_024], page * 1_024)
+                        .unwrap();
+                }
+                folder
+            });
+            let to = tempfile::tempdir().unwrap();
+            let copy = copied(folders[0].path(), Some(folders[1].path()), to.path());
+            assert_eq!(events_in(to.path()), 300, "{own:?} {mirror:?}");
+            assert_eq!(copy.may_lack_lines, may_lack_lines, "{own:?} {mirror:?}");
+            assert_eq!(copy.damaged.len(), own.1.iter().chain(&mirror.1).count());
+        }
     }
 
     #[test]
@@ -172,9 +299,9 @@ mod tests {
         let [site, other, first, second] = folders.each_ref().map(|it| it.path());
         let database = Database::open(site).unwrap();
         add(&database, 1..4);
-        let extent = copy(site, first, Duration::ZERO).unwrap().unwrap();
+        let extent = copied(site, None, first).extent.unwrap();
         add(&database, 4..9);
-        copy(site, second, Duration::ZERO).unwrap();
+        copied(site, None, second);
         assert!(extent.is_within(second));
         add(&Database::open(other).unwrap(), 2..99);
         assert!(!extent.is_within(other));

@@ -26,6 +26,7 @@ mod registries;
 mod replicas;
 mod retention;
 mod reviewed;
+mod salvage;
 mod sent_lists;
 mod spending;
 mod taken;

@@ -2,10 +2,10 @@
 //! given. Events never change, so copies are mended by giving each what the other has.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
+use std::{fs, io};
 
 use tamsin_client::shapes::{Action, Event, Timestamp};
 use tamsin_node::{Approval, UnloggedLines};
@@ -499,23 +499,54 @@ impl Page {
     }
 }
 
-fn has_log(folder: &Path) -> bool {
-    let mut entries = fs::read_dir(folder).into_iter().flatten().flatten();
-    entries.any(|entry| entry.path().join("heads").exists() || has_log(&entry.path()))
+fn has_log(folder: &Path) -> io::Result<bool> {
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
+        if entry.file_name() == "heads" || entry.file_type()?.is_dir() && has_log(&entry.path())? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// A damaged database is set aside, and replaced by an empty one.
 fn open_or_salvage(folder: &Path) -> Result<Database, Fault> {
-    let checked =
-        Database::open(folder).and_then(|database| database.scan(|_| Ok(())).map(|()| database));
-    let fault = match checked {
+    let fault = match Database::open_sound(folder) {
         Err(fault) if fault.is_damage() => fault,
         other => return other,
     };
-    let aside = folder.join(format!("{DAMAGED}{}", Timestamp::now().0));
+    let aside = unused_name(folder, &format!("{DAMAGED}{}", Timestamp::now().0))?;
     tracing::error!(%fault, kept = %aside.display(), "a copy of the audit trail is damaged");
     Database::move_files(folder, &aside)?;
     Database::open(folder)
+}
+
+/// A path in `folder` that begins with `name`, and that nothing has yet.
+fn unused_name(folder: &Path, name: &str) -> io::Result<PathBuf> {
+    let (mut path, mut number) = (folder.join(name), 1);
+    while tamsin_files::exists(&path)? {
+        number += 1;
+        path = folder.join(format!("{name}-{number}"));
+    }
+    Ok(path)
+}
+
+/// The subfolders whose names begin with `prefix`, each with its name.
+fn subfolders(folder: &Path, prefix: &str) -> io::Result<Vec<(PathBuf, String)>> {
+    let entries = fs::read_dir(folder)?.collect::<io::Result<Vec<_>>>()?;
+    let named = (entries.iter()).map(|it| (it.path(), it.file_name().display().to_string()));
+    Ok(Vec::from_iter(
+        named.filter(|(_, name)| name.starts_with(prefix)),
+    ))
+}
+
+/// Moves the damaged copies that lie in `inner` to `folder`. Only there does an audit expect them.
+fn lift_damaged(inner: &Path, folder: &Path) -> io::Result<()> {
+    for (damaged, name) in subfolders(inner, DAMAGED)? {
+        lift_damaged(&damaged, folder)?;
+        tamsin_files::rename(&damaged, &unused_name(folder, &name)?)?;
+    }
+    Ok(())
 }
 
 /// Moves into `database` the events of each trail that was restored into `folder`, and copies
@@ -526,16 +557,13 @@ fn merge_restored(
     owner: &Owner,
     foreign: &mut BTreeSet<PathBuf>,
 ) -> Result<(), Fault> {
-    for entry in fs::read_dir(folder)? {
-        let entry = entry?;
-        let (restored, name) = (entry.path(), entry.file_name().display().to_string());
-        let merge = || Database::open(&restored)?.scan(|rows| database.insert(rows));
-        if name.starts_with(DAMAGED) {
-            _ = merge();
-        }
-        if !name.starts_with(RESTORED) {
-            continue;
-        }
+    for (damaged, _) in subfolders(folder, DAMAGED)? {
+        lift_damaged(&damaged, folder)?;
+    }
+    for (damaged, _) in subfolders(folder, DAMAGED)? {
+        database.take_salvage(&damaged)?;
+    }
+    for (restored, name) in subfolders(folder, RESTORED)? {
         match owner.check(&restored) {
             Err(Fault::Foreign(folder)) => {
                 foreign.insert(folder);
@@ -545,19 +573,22 @@ fn merge_restored(
         }
         // The backup may have been made before an earlier restore was merged.
         merge_restored(database, &restored, owner, foreign)?;
-        match merge() {
-            // The site takes recovery logs out only when it starts, and this folder has come since.
-            Ok(()) if has_log(&restored) => {}
-            Ok(()) => fs::remove_dir_all(restored)?,
+        match Database::open(&restored).and_then(|it| it.scan(|rows| database.insert(rows))) {
             Err(fault) if fault.is_damage() => {
-                if fs::remove_file(restored.join(tamsin_node::TrailMarker::HAD_LOG)).is_err() {
+                if !tamsin_files::exists(&restored.join(tamsin_node::TrailMarker::HAD_LOG))? {
                     return Err(Fault::OnlyWord(restored));
                 }
-                let aside = folder.join(format!("{DAMAGED}{name}"));
+                database.take_salvage(&restored)?;
+                let aside = unused_name(folder, &format!("{DAMAGED}{name}"))?;
                 tracing::error!(%fault, kept = %aside.display(), "a restored trail is damaged");
-                fs::rename(restored, aside)?;
+                Database::move_files(&restored, &aside)?;
+                lift_damaged(&restored, folder)?;
             }
-            Err(fault) => return Err(fault),
+            other => other?,
+        }
+        // The site takes recovery logs out only when it starts, and this folder may have come since.
+        if !has_log(&restored)? {
+            fs::remove_dir_all(restored)?;
         }
     }
     Ok(())

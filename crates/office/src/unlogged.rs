@@ -77,7 +77,7 @@ fn had_log(restored: &Path) -> bool {
         .any(|it| it.join(TrailMarker::HAD_LOG).exists())
 }
 
-/// The merge deals with damage, and takes nothing from beyond it.
+/// The merge deals with damage, and refuses a damaged trail that has come without its log.
 fn unless_damaged<T>(outcome: Result<T, Fault>) -> Result<Option<T>, Fault> {
     match outcome {
         Err(fault) if fault.is_damage() => Ok(None),
