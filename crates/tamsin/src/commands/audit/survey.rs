@@ -56,7 +56,7 @@ fn place(is_mirror: bool, path: &str) -> Place {
     };
     let is_kept_log = |name: &str| name == "recovery-log" || name.starts_with("added-log-");
     let is_kept = |name: &str| {
-        let stem = name.trim_end_matches(".new");
+        let stem = name.trim_end_matches(".new").trim_end_matches(".behind");
         KEPT_LOG_FILES.contains(&stem) || stem == "checked-trail"
     };
     match Vec::from_iter(path.split('/'))[..] {
