@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use itertools::{Either, EitherOrBoth, Itertools};
 use tamsin_protocol::{
-    Holding, Listing, Pseudonym, RosterDigests, RosterStatus, RosterSummary, StaysDigest,
+    Holding, Listing, Pseudonym, Receipt, RosterDigests, RosterStatus, RosterSummary, StaysDigest,
     UNSURE_MAX, Welcome,
 };
 use tamsin_tables::{Map, Set};
@@ -27,6 +27,8 @@ pub(super) struct ExpectedRoster {
     pub(super) are_stays_confirmed: bool,
     /// The parts that have come ahead of the welcome.
     received: Map<Pseudonym, RosterStatus>,
+    /// So have these, for erasures that the site will purge, and that no keeper may have yet.
+    pub(super) receipts: Vec<Receipt>,
 }
 
 /// What a site must look at after a welcome.
@@ -56,6 +58,7 @@ impl ExpectedRoster {
             }),
             are_stays_confirmed: false,
             received: Map::on(&core.memory.scratch, KEPT_LISTINGS),
+            receipts: Vec::new(),
         }
     }
 

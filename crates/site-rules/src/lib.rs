@@ -249,6 +249,9 @@ impl Site {
                 self.expected_roster.receive(listings);
                 return self.core.send(ToHub::RosterPartReceived);
             }
+            (Link::Greeted, ToSite::Receipts(receipts)) => {
+                return self.expected_roster.receipts.extend(receipts);
+            }
             (Link::Greeted, ToSite::Welcome(welcome)) => {
                 let expected = std::mem::take(&mut self.expected_roster);
                 self.core
@@ -642,7 +645,7 @@ impl Core {
     fn begin(
         &mut self,
         mut welcome: Welcome,
-        expected: ExpectedRoster,
+        mut expected: ExpectedRoster,
         disk: &dyn Disk,
     ) -> Verdict<Link> {
         let (mut on_disk, rivals) = (disk.holdings(), disk.rivals());
@@ -660,11 +663,15 @@ impl Core {
             remembered,
         } = changes.unwrap_or_else(|| expected.everyone(self, &welcome, &known));
         welcome.roster = listings;
+        let receipts = std::mem::take(&mut expected.receipts);
         drop(expected);
         let has_head = self.memory.head.is_some();
         self.quotas_used_up.clone_from(&welcome.quotas_used_up);
         self.review_unwritten(&welcome, &known);
         let history = History::open(self, &welcome, &known)?;
+        if !receipts.is_empty() {
+            self.save_receipts(receipts);
+        }
         // A removed hospital takes a recovered history up only once it has vouched, which needs these notes.
         let was_just_refused = self.strays_refused_in.take() == Some(welcome.head.head.epoch);
         let is_same_history = history.is_consistent() || self.is_removed() && was_just_refused;
