@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use tamsin_files::BLOCK_BYTES;
 use tamsin_protocol::{SignedConfiguration, SignedHead};
 use tamsin_site_rules::Note;
 
@@ -14,7 +15,6 @@ use crate::chunks::each_chunk;
 use crate::copy_log::Frames;
 use crate::log_format::{CONFIGURATION, COPIES, HEADS, NOTES, each_note_in, last_head_in};
 use crate::log_record::decode;
-use crate::paired_file::BLOCK_BYTES;
 
 pub(crate) struct AddedLog {
     folder: PathBuf,

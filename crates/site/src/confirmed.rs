@@ -7,7 +7,7 @@
 //! The first place has the last two marks, by which the [witness](crate::witness) knows this disk,
 //! and the number of patients. A file that has lost one of them is vouched for by nobody.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -18,6 +18,7 @@ use tamsin_protocol::{Holding, Pseudonym, SignedHead};
 use crate::log_record::{decode, encode};
 use crate::witness::{Mark, Witness};
 
+const FILE: &str = "confirmed";
 /// Room for the largest holding.
 const PLACE_BYTES: usize = 192;
 
@@ -35,6 +36,15 @@ pub(crate) struct Confirmed {
     end: u64,
     /// Whether it was opened with fewer patients than it had.
     has_lost_some: bool,
+    /// Whether a sync has failed. The kernel may then have dropped writes that no later sync repeats.
+    has_failed: bool,
+}
+
+/// What the file in `dir` has, while a site may be writing to it.
+pub(crate) fn read(dir: &Path) -> io::Result<BTreeMap<Pseudonym, Holding>> {
+    let bytes = tamsin_files::if_present(fs::read(dir.join(FILE)))?.unwrap_or_default();
+    let places = bytes.chunks(PLACE_BYTES).skip(1);
+    places.filter_map(|it| decode(it).transpose()).collect()
 }
 
 impl Confirmed {
@@ -43,7 +53,7 @@ impl Confirmed {
         dir: &Path,
         witness: &Path,
     ) -> io::Result<(Self, Vec<(Pseudonym, Holding)>)> {
-        let path = dir.join("confirmed");
+        let path = dir.join(FILE);
         let bytes = match fs::read(&path) {
             Ok(bytes) => bytes,
             Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
@@ -59,6 +69,7 @@ impl Confirmed {
             witness: Witness::open(witness, &marks),
             marks,
             has_lost_some: false,
+            has_failed: false,
             file: (File::options().write(true).create(true).truncate(false)).open(path)?,
             places: HashMap::new(),
             free: Vec::new(),
@@ -136,8 +147,16 @@ impl Confirmed {
         getrandom::fill(&mut mark).map_err(|error| io::Error::other(error.to_string()))?;
         self.marks = [mark, self.witness.mark().unwrap_or(mark)];
         self.write_first_place()?;
-        self.file.sync_data()?;
-        self.witness.move_to(Some(mark), head)
+        let synced = self.file.sync_data();
+        self.has_failed |= synced.is_err();
+        let head = if synced.is_ok() {
+            head
+        } else {
+            self.witness.head()
+        };
+        // Without its witness, the next start sets the whole file against the ledger.
+        let mark = Some(mark).filter(|_| !self.has_failed);
+        synced.and(self.witness.move_to(mark, head))
     }
 
     fn write_first_place(&self) -> io::Result<()> {
@@ -287,6 +306,18 @@ mod tests {
         fs::write(machine.file(), sound).unwrap();
         machine.start().0.save(&[(patient(1), None)], None).unwrap();
         assert!(machine.is_witnessed());
+    }
+
+    #[test]
+    fn a_sync_that_follows_a_failed_one_vouches_for_nothing() {
+        let machine = Machine::new();
+        let (mut confirmed, _) = machine.start();
+        // This file takes every write and fails every sync.
+        let sound = std::mem::replace(&mut confirmed.file, File::create("/dev/null").unwrap());
+        confirmed.save(&[], Some(head(1))).unwrap_err();
+        confirmed.file = sound;
+        confirmed.save(&[], Some(head(2))).unwrap();
+        assert!(!machine.is_witnessed());
     }
 
     #[test]

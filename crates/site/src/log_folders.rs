@@ -9,11 +9,13 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
+use tamsin_files::exists;
 use tamsin_ledger::{has_copied_stamp, is_stamped_current};
 use tamsin_node::{TrailMarker, UnloggedLines};
 
 use crate::log_format::{CHECKED_TRAIL, CONFIGURATION, COPIES, FOLDER, HEADS, NOTES, last_head_in};
 use crate::paired_file::are_alike;
+use crate::twin::BEHIND;
 
 const OFFICE: &str = "office";
 const TRAIL: &str = "audit-trail.sqlite";
@@ -43,23 +45,21 @@ impl LogFolders {
         let offices = Vec::from_iter(disks.iter().map(|disk| disk.join(OFFICE)));
         if may_have_gone_back(&disks[0], own) && offices.iter().any(|it| is_bare(it)) {
             let is_copy = has_copied_stamp(&disks[0]) || has_copied_stamp(own);
-            let has_own_log = has_head(own) && !offices.iter().any(|it| it.join(FOLDER).exists());
+            let may_have_twin = |office: &PathBuf| exists(&office.join(FOLDER)).unwrap_or(true);
+            let has_own_log = has_head(own) && !offices.iter().any(may_have_twin);
             // A mirror stays as it is when `data/` goes back.
             let is_alone =
-                !offices.iter().any(|it| has_restored(it)) && (offices.len() == 1 || !is_copy);
+                !offices.iter().any(|it| may_have_restored(it)) && (offices.len() == 1 || !is_copy);
             let note = UnloggedLines::so_far(has_own_log && is_alone);
             // The twins that are made below would hide this from the next start.
             let notes = offices.iter().map(|office| note.note_in(office));
             notes.reduce(Result::or).transpose()?;
         }
         for office in offices {
-            let is_missing = |error: io::Error| {
-                matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory)
-            };
-            let has_no_trail = office.join(TRAIL).metadata().is_err_and(is_missing);
+            let has_no_trail = !may_have_trail(&office);
             let checked = office.join(FOLDER).join(CHECKED_TRAIL);
             folders.lacks_a_trail |= has_no_trail;
-            folders.has_unchecked_trail |= !has_no_trail && !checked.exists();
+            folders.has_unchecked_trail |= !has_no_trail && !exists(&checked).unwrap_or(false);
             // The trail says what is wrong with such a folder, and one bad disk of two stops nothing.
             if marker.claim(&office).unwrap_or(false) {
                 folders.has_restored_trail |= !UnloggedLines::noted_in(&office)?.is_empty();
@@ -91,7 +91,7 @@ impl LogFolders {
             } else if is_log && folder != office {
                 // Without this note, a damaged trail here is waited for.
                 if name == FOLDER && has_head(&path) {
-                    _ = File::create(folder.join(TrailMarker::HAD_LOG));
+                    _ = tamsin_files::mark(&folder.join(TrailMarker::HAD_LOG));
                 }
                 self.added.push(set_aside(&path, office)?);
             } else if name.starts_with(ADDED) {
@@ -117,24 +117,32 @@ impl LogFolders {
             }
         }
         fs::create_dir_all(&twin)?;
-        File::open(office)?.sync_all()?;
+        tamsin_files::sync(office)?;
         self.twins.push(twin);
         Ok(())
     }
 }
 
-fn is_bare(office: &Path) -> bool {
-    office.join(TRAIL).exists() && !has_head(&office.join(FOLDER))
+fn may_have_trail(office: &Path) -> bool {
+    exists(&office.join(TRAIL)).unwrap_or(true)
 }
 
-fn has_restored(office: &Path) -> bool {
-    let mut entries = fs::read_dir(office).into_iter().flatten().flatten();
-    entries.any(|entry| {
-        entry
-            .file_name()
-            .display()
-            .to_string()
-            .starts_with(RESTORED)
+/// Whether it may have a trail that knows more than the log beside it.
+fn is_bare(office: &Path) -> bool {
+    let twin = office.join(FOLDER);
+    let may_be_behind = |name| exists(&twin.join(name).with_extension(BEHIND)).unwrap_or(true);
+    may_have_trail(office) && (!has_head(&twin) || KEPT_LOG_FILES.into_iter().any(may_be_behind))
+}
+
+fn may_have_restored(office: &Path) -> bool {
+    let is_restored = |entry: io::Result<fs::DirEntry>| {
+        entry.map_or(true, |it| {
+            it.file_name().to_string_lossy().starts_with(RESTORED)
+        })
+    };
+    let entries = tamsin_files::if_present(fs::read_dir(office));
+    entries.map_or(true, |entries| {
+        entries.into_iter().flatten().any(is_restored)
     })
 }
 
@@ -155,7 +163,5 @@ fn may_have_gone_back(data: &Path, own: &Path) -> bool {
 fn set_aside(log: &Path, office: &Path) -> io::Result<PathBuf> {
     let number = getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?;
     let moved = office.join(format!("{ADDED}{number:016x}"));
-    fs::rename(log, &moved)?;
-    _ = File::open(office).and_then(|office| office.sync_all());
-    Ok(moved)
+    tamsin_files::rename(log, &moved).map(|()| moved)
 }

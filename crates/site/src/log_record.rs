@@ -23,15 +23,25 @@ pub(crate) fn encode(value: &impl Serialize, record_bytes: usize) -> Vec<u8> {
     record
 }
 
+/// Whether it matches its checksum.
+pub(crate) fn is_intact(record: &[u8]) -> bool {
+    body_of(record).is_some()
+}
+
+fn body_of(record: &[u8]) -> Option<&[u8]> {
+    let (body, checksum) = record.split_last_chunk::<CHECKSUM_BYTES>()?;
+    blake3::hash(body)
+        .as_bytes()
+        .starts_with(checksum)
+        .then_some(body)
+}
+
 /// Nothing for a record that is torn or damaged; an error for an intact one that cannot be
 /// understood.
 pub(crate) fn decode<T: DeserializeOwned>(record: &[u8]) -> io::Result<Option<T>> {
-    let intact = record
-        .split_last_chunk::<CHECKSUM_BYTES>()
-        .filter(|(body, checksum)| blake3::hash(body).as_bytes().starts_with(*checksum));
-    match intact {
+    match body_of(record) {
         None => Ok(None),
-        Some(([FORMAT, rest @ ..], _)) => postcard::from_bytes(rest)
+        Some([FORMAT, rest @ ..]) => postcard::from_bytes(rest)
             .map(Some)
             .map_err(io::Error::other),
         Some(_) => Err(io::Error::other(format!(

@@ -1,4 +1,4 @@
-//! A file with a spare copy beside it, so that a block which cannot be read costs nothing.
+//! A file with a spare copy beside it, so that a block which is rotten or cannot be read costs nothing.
 //!
 //! Skipping such a block would have a site claim to remember less than it has confirmed.
 //!
@@ -14,18 +14,21 @@ use std::panic::resume_unwind;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
+use rustix::fs::{FallocateFlags, fallocate};
+use tamsin_files::{BLOCK_BYTES, if_present};
+
 use crate::chunks::each_chunk;
+use crate::log_record::is_intact;
+use crate::mending::Units;
 use crate::twin::Twin;
 
-/// A disk fails to read this much at a time.
-pub(crate) const BLOCK_BYTES: u64 = 4_096;
 const HELPER_STACK_BYTES: usize = 256 << 10;
 /// The extensions of a spare, and of either copy while it is being replaced.
-const SPARE: &str = "spare";
+pub(crate) const SPARE: &str = "spare";
 const UNFINISHED: &str = "new";
 
 pub(crate) struct PairedFile {
-    /// Where the two differ, this one counts.
+    /// Where the two differ and both are intact, this one counts.
     pub(crate) own: File,
     spare: Mutex<Option<File>>,
     twins: Mutex<Vec<Twin>>,
@@ -33,7 +36,7 @@ pub(crate) struct PairedFile {
 }
 
 impl PairedFile {
-    /// Makes the file if it is missing. Replaces a copy that has bad blocks, and a spare that differs.
+    /// Makes the file if it is missing. Mends it from its spare, and then replaces a spare that differs.
     pub(crate) fn open(path: &Path) -> io::Result<Self> {
         let mut options = File::options();
         options.read(true).write(true);
@@ -44,6 +47,11 @@ impl PairedFile {
             twins: Mutex::default(),
             path: path.into(),
         };
+        // What an earlier run wrote is about to be relied on, so it is read as the device has it.
+        for copy in [&file.own].into_iter().chain(&*file.spare()) {
+            _ = copy.sync_data();
+            tamsin_files::drop_cache(copy);
+        }
         if each_chunk(&file.own, 0, |_, _| Ok(())).is_err() {
             tracing::error!(
                 file = %path.display(),
@@ -56,12 +64,24 @@ impl PairedFile {
             file.own = replace(path, |new| file.copy_to(new))?;
         }
         if !file.is_spare_alike() {
+            file.mend()?;
             match replace(&spare_path, |new| file.copy_to(new)) {
                 Ok(spare) => *file.spare() = Some(spare),
                 Err(error) => file.give_up_spare(&error)?,
             }
         }
         Ok(file)
+    }
+
+    fn mend(&self) -> io::Result<()> {
+        let units = Units::of(&self.path.file_name().unwrap_or_default().to_string_lossy());
+        if let Some(spare) = &*self.spare()
+            && units.mend(&self.own, spare)?
+        {
+            tracing::warn!(file = %self.path.display(), "mended a file from its spare");
+            self.own.sync_data()?;
+        }
+        Ok(())
     }
 
     /// One that has no spare.
@@ -79,11 +99,22 @@ impl PairedFile {
     /// Keeps a twin of the file in each of these folders, from the next [`Self::sync_data`] on.
     pub(crate) fn add_twins(&self, folders: &[PathBuf]) {
         for path in twins_of(&self.path, folders) {
-            match Twin::open(&path) {
+            match Twin::open(&path, &self.own) {
                 Ok(twin) => self.twins().push(twin),
                 Err(error) => warn_of_twin(&path, &error),
             }
         }
+    }
+
+    /// Sets room aside for so many `bytes` from `start` on, so that a full disk takes them.
+    pub(crate) fn reserve(&self, start: u64, bytes: u64) {
+        // This fails on a disk that is full already, and on file systems that set no room aside.
+        let reserve = |file: &File| _ = fallocate(file, FallocateFlags::KEEP_SIZE, start, bytes);
+        reserve(&self.own);
+        self.twins()
+            .iter()
+            .filter_map(Twin::on_another_disk)
+            .for_each(reserve);
     }
 
     pub(crate) fn read_all(&self) -> io::Result<Vec<u8>> {
@@ -207,12 +238,23 @@ fn warn_of_twin(path: &Path, error: &io::Error) {
     tracing::error!(%error, %file, "cannot copy the recovery log; restart the site to try again");
 }
 
-/// Reads a file that [`write`] wrote, and changes nothing.
-pub(crate) fn read(path: &Path) -> io::Result<Vec<u8>> {
-    fs::read(path).or_else(|error| match error.kind() {
-        ErrorKind::NotFound => Err(error),
-        _ => fs::read(path.with_extension(SPARE)).map_err(|_| error),
+/// The record in a file that [`write`] wrote, or else that in its spare. It changes nothing.
+pub(crate) fn read(path: &Path) -> io::Result<Stored<Vec<u8>>> {
+    let [own, spare] = [path, &path.with_extension(SPARE)].map(|it| if_present(fs::read(it)));
+    Ok(match (own, spare) {
+        (Ok(Some(record)), _) if is_intact(&record) => Stored::Intact(record),
+        (Ok(None), _) => Stored::Absent,
+        (_, Ok(Some(record))) if is_intact(&record) => Stored::Intact(record),
+        (Err(error), _) => return Err(error),
+        _ => Stored::Damaged,
     })
+}
+
+/// What a file was found to have.
+pub(crate) enum Stored<T> {
+    Intact(T),
+    Absent,
+    Damaged,
 }
 
 /// Durably replaces a file and its spare.
@@ -227,29 +269,13 @@ pub(crate) fn write(path: &Path, bytes: &[u8]) -> io::Result<()> {
     })
 }
 
-/// Durably, and all or nothing.
 fn replace(path: &Path, fill: impl FnOnce(&mut File) -> io::Result<()>) -> io::Result<File> {
-    let unfinished = path.with_extension(UNFINISHED);
-    let mut options = File::options();
-    options.read(true).write(true).create(true).truncate(true);
-    let mut new = options.open(&unfinished)?;
-    let filled = fill(&mut new).and_then(|()| new.sync_all());
-    filled.inspect_err(|_| _ = fs::remove_file(&unfinished))?;
-    fs::rename(unfinished, path)?;
-    sync_folder_of(path)?;
-    Ok(new)
+    tamsin_files::replace(path, &path.with_extension(UNFINISHED), fill)
 }
 
 fn remove_spare(path: &Path, cause: &io::Error) -> io::Result<()> {
     tracing::warn!(%cause, file = %path.display(), "going without a spare copy of a file");
-    match fs::remove_file(path.with_extension(SPARE)) {
-        Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
-        _ => sync_folder_of(path),
-    }
-}
-
-fn sync_folder_of(path: &Path) -> io::Result<()> {
-    File::open(path.with_file_name(""))?.sync_all()
+    tamsin_files::remove(&path.with_extension(SPARE))
 }
 
 #[cfg(test)]

@@ -107,6 +107,7 @@ async fn status_of(app: &App) -> Result<Status> {
         .or(status.layout_trouble)
         .or_else(|| super::retention::trouble(app))
         .or(app.site.installed_standby().err())
+        .or_else(|| app.site.standby_trouble())
         .or_else(|| super::registries::doubt(&registries));
     let trouble = match is_removed {
         // A removal never ends, and so must hide nothing.

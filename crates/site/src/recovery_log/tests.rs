@@ -78,7 +78,13 @@ fn requests_on_disk(data_dir: &Path) -> io::Result<Vec<Note>> {
         .collect())
 }
 
+/// The spare is taken away, since it would make up for that.
 fn flip(path: &Path, offset: usize) {
+    _ = fs::remove_file(path.with_extension("spare"));
+    rot(path, offset);
+}
+
+fn rot(path: &Path, offset: usize) {
     let mut bytes = fs::read(path).unwrap();
     bytes[offset] ^= 1;
     fs::write(path, bytes).unwrap();
@@ -192,6 +198,55 @@ fn a_file_that_cannot_be_read_keeps_no_site_from_starting_and_costs_it_no_memory
 }
 
 #[test]
+fn rot_in_either_copy_of_a_file_never_reaches_the_other() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut recovery_log, _) = start(dir.path()).unwrap();
+    let losses = vec![(Pseudonym([9; 16]), Holding::default().seal(&[0; 32]))];
+    write_whole(dir.path(), &[], LOSSES, &losses).unwrap();
+    let requests = [1, 2, 3].map(request);
+    recovery_log.save(head(1), &requests, true).unwrap();
+    for file in [
+        "notes",
+        "notes.spare",
+        "heads",
+        "losses",
+        "losses.spare",
+        "losses",
+    ] {
+        rot(&dir.path().join(FOLDER).join(file), 5);
+        if file == "heads" {
+            rot(&dir.path().join(FOLDER).join(file), SLOT_BYTES + 5);
+        }
+        rot(&dir.path().join(FOLDER).join("notes.spare"), NOTE_BYTES + 5);
+        let (recovery_log, memory) = start(dir.path()).unwrap();
+        assert_eq!(
+            (memory.head, &memory.losses),
+            (Some(head(1)), &losses),
+            "{file}"
+        );
+        assert_eq!(recalled(&recovery_log), requests, "{file}");
+    }
+}
+
+#[test]
+fn a_disk_whose_list_of_losses_is_damaged_is_doubted() {
+    let (dir, memory) = (tempfile::tempdir(), tempfile::tempdir_in("/dev/shm"));
+    let (dir, memory) = (dir.unwrap(), memory.unwrap());
+    let may_be_old = || {
+        open_at(dir.path(), &memory.path().join("witness"))
+            .unwrap()
+            .1
+            .may_be_old
+    };
+    may_be_old();
+    write_whole(dir.path(), &[], LOSSES, &Losses::default()).unwrap();
+    tamsin_ledger::stamp_as_current(dir.path()).unwrap();
+    assert!(!may_be_old());
+    flip(&dir.path().join(FOLDER).join(LOSSES), 1);
+    assert!(may_be_old());
+}
+
+#[test]
 fn notes_that_become_unreadable_while_the_site_runs_are_all_recalled() {
     let dir = tempfile::tempdir().unwrap();
     let (mut recovery_log, _) = start(dir.path()).unwrap();
@@ -286,6 +341,7 @@ fn a_head_that_outran_its_requests_in_a_power_cut_gives_way_to_the_one_before() 
     recovery_log.save(head(2), &[request(2)], false).unwrap();
     assert_eq!(start(dir.path()).unwrap().1.head, Some(head(2)));
     recovery_log.notes.own.set_len(NOTE_BYTES as u64).unwrap();
+    fs::remove_file(dir.path().join(FOLDER).join("notes.spare")).unwrap();
     assert_eq!(start(dir.path()).unwrap().1.head, Some(head(1)));
 }
 

@@ -31,6 +31,20 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// A file that seems unchanged is read again this often, so that rot is found before a restart needs it.
 const READ_EVERY: Duration = Duration::from_secs(600);
 
+/// Lies beside the standby's file from a start on a copied folder until that standby is checked.
+const UNCHECKED_MARK: &str = "standby-unchecked";
+
+/// Returns whether the standby in `folder` may be one that the site has removed since. Call it before the
+/// start takes the stamp from the data folder.
+pub(crate) fn note_if_copied(folder: &Path, data_dir: &Path) -> bool {
+    let may_exist = |name| tamsin_files::exists(&folder.join(name)).unwrap_or(true);
+    let is_copy = tamsin_ledger::has_copied_stamp(data_dir) && may_exist(MODEL_FILE);
+    if is_copy && let Err(error) = tamsin_files::mark(&folder.join(UNCHECKED_MARK)) {
+        tracing::warn!(%error, "cannot note that the standby model is unchecked");
+    }
+    is_copy || may_exist(UNCHECKED_MARK)
+}
+
 /// What a running site knows of its standby.
 pub(crate) struct Post {
     /// The file as it was last read, or what is wrong with it.
@@ -40,6 +54,9 @@ pub(crate) struct Post {
     last_sound: ArcSwapOption<Option<Arc<Standby>>>,
     /// A standby that may not answer and whose file could not be removed, with the reason.
     barred: ArcSwapOption<(Digest, &'static str)>,
+    /// A standby that was found in a copy of the site's folder, until the ledger has shown that none of its
+    /// patients has been erased since.
+    unchecked: ArcSwapOption<Digest>,
     /// The pseudonyms that a standby lacks and under which calls have named its patients, with its version.
     named: std::sync::Mutex<HashSet<(Digest, Pseudonym)>>,
     /// Held from reading the file to storing it, so that no older reading replaces a newer one.
@@ -51,18 +68,45 @@ pub(crate) struct Post {
 }
 
 impl Post {
-    pub(crate) fn new(folder: &Path, is_removed: bool) -> Self {
+    pub(crate) fn new(folder: &Path, is_removed: bool, is_copy: bool) -> Self {
         let post = Self {
             installed: ArcSwap::from_pointee(Ok(None)),
             last_sound: ArcSwapOption::empty(),
             barred: ArcSwapOption::empty(),
+            unchecked: ArcSwapOption::empty(),
             named: Default::default(),
             reading: Default::default(),
             shards_total: AtomicU32::new(1),
             is_removed: is_removed.into(),
         };
+        if is_copy {
+            // One that cannot be read yet is marked once it can.
+            post.unchecked.store(Some(Arc::default()));
+        }
         post.read(folder);
         post
+    }
+
+    /// The standby as it was last read without fault. Its file may become readable again, so an erasure
+    /// must reach it meanwhile.
+    fn known(&self) -> Option<Arc<Standby>> {
+        self.last_sound.load_full()?.as_ref().clone()
+    }
+
+    fn is_barred(&self, standby: &Standby) -> bool {
+        (self.barred.load().as_deref()).is_some_and(|(version, _)| *version == standby.version())
+    }
+
+    fn is_unchecked(&self, standby: &Standby) -> bool {
+        self.unchecked.load().as_deref() == Some(&standby.version())
+    }
+
+    /// The ledger has none of the patients of the standby in `folder`.
+    fn clear(&self, folder: &Path) {
+        if self.unchecked.swap(None).is_some() {
+            // A mark that stays only costs another check.
+            _ = tamsin_files::remove(&folder.join(UNCHECKED_MARK));
+        }
     }
 
     fn read(&self, folder: &Path) {
@@ -72,6 +116,13 @@ impl Post {
             format!("{error}, so no standby would answer; run `tamsin standby install` again")
         });
         if let Ok(standby) = &read {
+            let is_first = self.last_sound.load().is_none();
+            if let Some(standby) = standby
+                .as_ref()
+                .filter(|_| is_first && self.unchecked.load().is_some())
+            {
+                self.unchecked.store(Some(Arc::new(standby.version())));
+            }
             self.last_sound.store(Some(Arc::new(standby.clone())));
         }
         let read = read.and_then(|standby| match (&standby, self.barred.load().as_deref()) {
@@ -120,7 +171,18 @@ impl Site {
     /// no client, so it has none.
     pub fn standby(&self) -> Option<Arc<Standby>> {
         let standby = self.installed_standby().ok()??;
-        (!self.standby.is_removed.load(Ordering::SeqCst)).then_some(standby)
+        let is_removed = self.standby.is_removed.load(Ordering::SeqCst);
+        (!is_removed && !self.standby.is_unchecked(&standby)).then_some(standby)
+    }
+
+    /// Why the installed standby does not answer yet, if the site's folder is a copy.
+    pub fn standby_trouble(&self) -> Option<String> {
+        let standby = self.installed_standby().ok()??;
+        self.standby.is_unchecked(&standby).then(|| {
+            "this site's folder was copied or restored, so its standby model answers only once a hub \
+             has shown that none of its patients was erased"
+                .into()
+        })
     }
 
     /// The `shards_total` of a standby's risk. It is never 0, so that no client takes 0 shards

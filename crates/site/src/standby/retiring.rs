@@ -24,10 +24,17 @@ pub(crate) async fn follow_ledger(site: Site) {
     let mut cleared = None;
     loop {
         sleep(LOOK_EVERY).await;
-        let (Some(standby), Some(installed)) = (site.standby(), site.serving.installed()) else {
+        let is_removed = site.standby.is_removed.load(Ordering::SeqCst);
+        let Some(standby) = site
+            .standby
+            .known()
+            .filter(|it| !is_removed && !site.standby.is_barred(it))
+        else {
             continue;
         };
-        let present = Some((standby.version(), installed.log_index));
+        // A site that has no model asks too, since that is when its standby answers.
+        let installed = site.serving.installed().map(|it| it.log_index);
+        let present = Some((standby.version(), installed));
         if cleared == present {
             continue;
         }
@@ -36,7 +43,10 @@ pub(crate) async fn follow_ledger(site: Site) {
                 site.retire_standby(&standby, "one of its patients is the federation's")
                     .await
             }
-            Some(false) => cleared = present,
+            Some(false) => {
+                site.standby.clear(&site.config.folder);
+                cleared = present;
+            }
             None => {}
         }
     }
@@ -51,8 +61,7 @@ async fn has_known_patient(site: &Site, standby: &Arc<Standby>) -> Option<bool> 
     for patients in at_installation.chain(at_newcomers.chunks(PATIENTS_AT_ONCE)) {
         let persons = loop {
             let answer = site.preview(patients).await;
-            site.standby()
-                .filter(|now| now.version() == standby.version())?;
+            (site.standby.known()).filter(|now| now.version() == standby.version())?;
             match answer {
                 Ok((persons, _)) => break persons,
                 Err(_) => sleep(RETRY_AFTER).await,
@@ -86,7 +95,7 @@ impl Site {
     /// ledger is asked for an erasure. So they are recognised when a call names them. So are any standby's
     /// patients in the numbering of a newcomer.
     pub(crate) fn note_patients_of_standby(&self, ids: &[PatientId], pseudonyms: &[Pseudonym]) {
-        let Some(standby) = self.standby() else {
+        let Some(standby) = self.standby.known() else {
             return;
         };
         let systems = self.known_systems();
@@ -121,7 +130,7 @@ impl Site {
 
     /// Call this just before the ledger is asked for the erasure of these patients.
     pub(crate) async fn retire_standby_of(&self, patients: &[Pseudonym]) {
-        if let Some(standby) = self.standby()
+        if let Some(standby) = self.standby.known()
             && self.has_any_of(&standby, patients)
         {
             self.retire_standby(&standby, "one of its patients is being erased")
@@ -130,7 +139,8 @@ impl Site {
     }
 
     pub(super) async fn retire_standby_if_removed(&self) {
-        if let Ok(Some(standby)) = self.installed_standby()
+        if let Some(standby) = self.standby.known()
+            && !self.standby.is_barred(&standby)
             && self.standby.is_removed.load(Ordering::SeqCst)
         {
             self.retire_standby(&standby, "this hospital was removed")
