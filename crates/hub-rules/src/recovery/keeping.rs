@@ -316,6 +316,11 @@ impl Keeping {
         })
     }
 
+    /// Whether a quorum has saved a copy of every request so far.
+    pub(crate) fn has_every_request(&self, state: &State) -> bool {
+        self.kept.reach.requests >= state.reach().requests
+    }
+
     /// The size of the newest head that a quorum has saved.
     pub(crate) fn kept_size(&self) -> LogIndex {
         self.kept.size

@@ -10,13 +10,17 @@
 //! 3. The others count as away, most members have been heard, and the hubs vouch that they lost nothing.
 //!    That is weaker, so the others are *unheard*: they count as holders of everyone.
 //!
+//! On a ledger from a copy, the first ground proves nothing if the sites' disks are copies too. Each such
+//! site then [assumes a loss](Survey::assumed_losses).
+//!
 //! Lost entries may have granted a lease to a member that is absent or unheard. So no fence is written
 //! until that member has been heard, or a whole lease has passed.
 
 use std::collections::BTreeSet;
 
+use tamsin_protocol::trail::TrailMark;
 use tamsin_protocol::{Event, Hello, Millis, Precautions, SiteId};
-use tamsin_state::{Guard, State, meets_every_quorum};
+use tamsin_state::{Guard, State, meets_every_quorum, quorum_of};
 
 use crate::settings::GRACE_MS;
 
@@ -36,6 +40,8 @@ pub(crate) struct Survey {
     heard: BTreeSet<SiteId>,
     /// Those of them that may have forgotten a head which they once saved.
     forgetful: BTreeSet<SiteId>,
+    /// Those of the forgetful that have no witness either, so that nothing says what they have confirmed.
+    restored: BTreeSet<SiteId>,
     /// Those of them whose machines were rebooted, so that no witness vouches for their heads.
     unwitnessed: BTreeSet<SiteId>,
     /// Those of them that may hold patients whom only lost entries enrolled, and cannot show it.
@@ -63,6 +69,7 @@ impl Survey {
             in_doubt: state.members_in_doubt().collect(),
             heard: BTreeSet::new(),
             forgetful: BTreeSet::new(),
+            restored: BTreeSet::new(),
             unwitnessed: BTreeSet::new(),
             unsure: BTreeSet::new(),
             turned_away: None,
@@ -78,6 +85,11 @@ impl Survey {
         self.heard.insert(site);
         if hello.may_have_forgotten || hello.head.is_none() {
             self.forgetful.insert(site);
+            // Upgrades are often made on copies of the folders, which earlier releases took for a move.
+            let is_plain_copy = hello.head.is_some() && hello.added.heads.is_empty();
+            if hello.witnessed.is_none() && !(is_plain_copy && state.is_survey_of_upgrade()) {
+                self.restored.insert(site);
+            }
         }
         if hello.is_unwitnessed() {
             self.unwitnessed.insert(site);
@@ -191,6 +203,37 @@ impl Survey {
         is_stuck.then(|| self.missing(state))
     }
 
+    /// If the ledger is a copy too, the events by which each restored site counts as having lost records and
+    /// lines of its trail. Only sites that were not restored, and of which every quorum has one, rule that out.
+    fn assumed_losses(&self, state: &State) -> Vec<Event> {
+        let is_met = |group: &Vec<SiteId>| {
+            let restored = group.iter().filter(|site| self.restored.contains(site));
+            !group.is_empty() && restored.count() < quorum_of(group)
+        };
+        let is_shown_whole = state.has_three_hospitals() && self.groups().into_iter().all(is_met);
+        let is_at_risk = |&site: &SiteId| {
+            state.is_restored()
+                && !is_shown_whole
+                && state.belongs(site)
+                && state.knows_roster(site)
+        };
+        let events = self
+            .restored
+            .iter()
+            .copied()
+            .filter(is_at_risk)
+            .flat_map(|site| {
+                let trail = state.member(site).map(|it| it.trail).unwrap_or_default();
+                let (stands, is_stale) = (true, true);
+                let mark = TrailMark { is_stale, ..trail };
+                [
+                    Event::UnknownLoss { site, stands },
+                    Event::MarkTrail { site, mark },
+                ]
+            });
+        events.collect()
+    }
+
     /// The events that end the survey, or none while it must go on.
     pub(crate) fn conclusion(&self, state: &State) -> Vec<Event> {
         let missing = self.missing(state);
@@ -201,7 +244,7 @@ impl Survey {
         let is_overdue = self.is_overdue(state);
         let has_listened = is_overdue || self.listened_ms >= STRAGGLERS_MS;
         if missing.is_empty() {
-            vec![surveyed(missing)]
+            [vec![surveyed(missing)], self.assumed_losses(state)].concat()
         } else if has_listened && self.has_heard_enough() {
             let events = [surveyed(Vec::new()), Event::Absent(missing)];
             events.into_iter().chain(self.spoken_for(state)).collect()

@@ -54,6 +54,8 @@ pub(crate) struct Recovery {
     halt: Option<BTreeSet<SiteId>>,
     /// The survey that a leader has begun, and that whoever leads must finish.
     survey: Option<Survey>,
+    /// Whether an earlier release had led last when that survey began.
+    pub(crate) is_survey_of_upgrade: bool,
     /// Where the last survey ended that did not hear every member.
     unheard_at: LogIndex,
     /// The sites that have been [absent](tamsin_protocol::Event::Absent) since a cold start.
@@ -82,6 +84,7 @@ impl Recovery {
             epochs: List::default(),
             halt: None,
             survey: None,
+            is_survey_of_upgrade: false,
             unheard_at: 0,
             absent: BTreeSet::new(),
         }

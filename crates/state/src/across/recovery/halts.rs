@@ -10,7 +10,7 @@
 use tamsin_protocol::governance::Governance;
 use tamsin_protocol::systems::{Declaration, Meaning};
 use tamsin_protocol::{
-    ConfigChange, Configuration, Event, Incarnation, LogIndex, SiteId, TrainingPlans,
+    ConfigChange, Configuration, Event, Incarnation, LogIndex, SiteId, TrainingPlans, Vocabulary,
 };
 
 use crate::State;
@@ -20,6 +20,8 @@ use crate::recovery::Survey;
 
 impl State {
     pub(crate) fn begin_survey(&mut self, log_index: LogIndex, survey: Survey) {
+        let goes_on = self.is_surveying() && self.recovery.is_survey_of_upgrade;
+        self.recovery.is_survey_of_upgrade = goes_on || self.vocabulary() < Vocabulary::FOURTH;
         self.recovery.begin_survey(log_index, survey);
         // What was written before this start may be older than entries that are lost.
         self.persons.forget_fresh_retractions();
@@ -282,6 +284,11 @@ impl State {
     /// Whether that survey is of a ledger that was taken from a copy.
     pub fn is_restored(&self) -> bool {
         self.recovery.survey() == Some(Survey::Restored)
+    }
+
+    /// Whether it began on a ledger that an earlier release had led last.
+    pub fn is_survey_of_upgrade(&self) -> bool {
+        self.recovery.is_survey_of_upgrade
     }
 
     /// Zero, until the ledger is first found to have lost entries.
