@@ -8,14 +8,14 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use tamsin_client::shapes::Timestamp;
 use tamsin_office::{Batch, Office, Undeposited, Unread};
 use tamsin_protocol::sealing::{PieceSize, seal_batch};
 use tamsin_protocol::trail::{DamagedDeposit, Deposit, Deposited};
-use tamsin_protocol::{Answer, Query};
+use tamsin_protocol::{Answer, Query, Quota};
 use tamsin_site::{Error, Site};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
@@ -24,8 +24,10 @@ use crate::problem::Result;
 use crate::retrieval::Retrieval;
 use crate::tries::Tries;
 
-/// How long a reply waits for the ledger to keep the trail.
+/// How long a deposit that goes beside a call holds that call up.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// How long a reply that needs its deposit waits while the ledger takes no piece.
+const STALL_PATIENCE: Duration = Duration::from_secs(10);
 /// How long a reply waits for the ledger to give it back.
 const FETCH_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -60,7 +62,9 @@ pub struct Deposits {
     tries: Arc<Tries>,
     /// The id of the last event that this process has deposited.
     last_id: Arc<AtomicI64>,
-    /// Whether the ledger answered at the last try and yet took nothing more, as for want of quota.
+    /// How many pieces the ledger has taken from this process.
+    pieces: Arc<AtomicU64>,
+    /// Whether the last try has left the ledger without some event, as for want of quota.
     is_refused: Arc<AtomicBool>,
 }
 
@@ -74,6 +78,7 @@ impl Deposits {
             has_fetched: Arc::default(),
             tries: Arc::default(),
             last_id: Arc::default(),
+            pieces: Arc::default(),
             is_refused: Arc::default(),
         }
     }
@@ -166,15 +171,43 @@ impl Deposits {
             {
                 return Ok(());
             }
-            let found = this.compare(standing.clone()).await?;
-            let outcome = this.send(standing.insert(found)).await;
+            let outcome = match this.compare(standing.clone()).await {
+                Ok(found) => this.send(standing.insert(found)).await,
+                Err(refusal) => Err(refusal),
+            };
             this.is_refused.store(outcome.is_err(), Ordering::SeqCst);
             outcome
         };
         _ = self.to_the_end(work).await;
     }
 
-    /// The same for a reply, for a short while, and not while deposits are refused.
+    /// Returns once the ledger has the written event with this id, and waits for as long as pieces get
+    /// through. A site goes without only if it has a mirror, or if the ledger will take nothing from it.
+    pub async fn ensure_has(&self, event: i64) -> Result<()> {
+        if self.has(event) || self.site.config().mirror.is_some() {
+            return Ok(());
+        }
+        let (mut depositing, mut pieces) = (std::pin::pin!(self.deposit()), None);
+        let mut has_succeeded = false;
+        while pieces.replace(self.pieces.load(Ordering::SeqCst)) != pieces && !self.has(event) {
+            if timeout(STALL_PATIENCE, &mut depositing).await.is_ok() {
+                has_succeeded = !self.is_refused.load(Ordering::SeqCst);
+                break;
+            }
+        }
+        let is_barred = |rules: &mut tamsin_site_rules::Site| {
+            rules.is_removed() || rules.quotas_used_up().contains(&Quota::Trail)
+        };
+        if has_succeeded || self.has(event) || self.site.with_rules(is_barred).await? {
+            return Ok(());
+        }
+        Err(Error::unavailable(
+            "the ledger has yet to take the second copy of this site's audit trail",
+        )
+        .into())
+    }
+
+    /// A deposit for a reply, for a short while, and not while deposits are refused.
     pub async fn deposit_briefly(&self) {
         if !self.is_refused.load(Ordering::SeqCst) {
             _ = timeout(PATIENCE, self.deposit()).await;
@@ -230,6 +263,7 @@ impl Deposits {
                     (Instant::now(), next.piece.len(), next.is_mere_part());
                 standing.deposited = self.site.deposit(next).await?;
                 standing.unsent.pop_front();
+                self.pieces.fetch_add(1, Ordering::SeqCst);
                 if !is_mere_part {
                     self.last_id
                         .store(standing.deposited.prefix.last_id, Ordering::SeqCst);

@@ -1,5 +1,6 @@
 //! Holds each answer back until its events are on the disk and known to the ledger. A disk that loses
-//! them afterwards gets them back, or else the trail marks a gap.
+//! them afterwards gets them back, or else the trail marks a gap. A request or a decision also waits until
+//! its line has a second copy.
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -38,6 +39,7 @@ pub async fn hold(State(app): State<App>, request: Request, next: Next) -> Resul
 }
 
 async fn commit(app: &App, event: i64) -> Result<()> {
+    app.deposits.ensure_has(event).await?;
     let known = follower::make_known(app, event, Weight::Commitment);
     match timeout(COMMITMENT_PATIENCE, known).await {
         // A removed hospital may add nothing to the ledger.
