@@ -495,8 +495,10 @@ def test_the_shell_backups_of_earlier_releases_restore_every_node(tmp_path, shel
             assert ("send links and charts again" in said) == (node in net.sites)
         for each in (net, twin):
             each.start().settle()
-        for field in ("records", "records_missing", "model_version"):
+        for field in ("records", "model_version"):
             assert status(net)[field] == status(twin)[field]
+        # No node is left that could show that nothing followed the backups.
+        assert (status(net)["records_missing"], status(twin)["records_missing"]) == (True, False)
         assert status(net)["records"] > 0
     finally:
         net.close()
@@ -513,7 +515,8 @@ def test_the_undated_backups_of_the_first_release_restore_when_named(tmp_path, s
         run_shell(net, commands, shelf)
         shutil.rmtree(net.folder / SITE)
         tamsin("restore", net.folder / SITE, *shelf.iterdir())
-        expect_records(net.start(), 15)
+        # The unpacked hub is a copy too.
+        expect_records(net.start(), 15, are_missing=True)
     finally:
         net.close()
 

@@ -8,11 +8,12 @@ use std::time::SystemTime;
 use sha2::{Digest, Sha256};
 use tamsin_node::IDENTITY_KEY;
 
-use crate::error::{At, Error, Result, if_present};
+use crate::error::{At, Error, Result, if_present, refuse};
 use crate::files;
 use crate::layout::{self, Place};
 use crate::manifest::{self, Manifest};
 use crate::shelf::Shelved;
+use crate::take::Stop;
 
 const BUFFER_BYTES: usize = 1 << 20;
 
@@ -20,9 +21,9 @@ pub(crate) fn checksum_file(backup: &Path) -> PathBuf {
     backup.with_added_extension("sha256")
 }
 
-/// Durably writes the `manifest` and the files in `staged` to `backup`, which appears whole or not at
-/// all. Records are deleted from `staged` as they are packed, so that they need room only once.
-pub(crate) fn pack(staged: &Path, manifest: &Manifest, backup: &Path) -> Result<()> {
+/// Durably writes the `manifest` and the files in `staged` to `backup`, which appears only once it has been
+/// read back from its disk. Records are deleted from `staged` as they are packed, so that they need room only once.
+pub(crate) fn pack(staged: &Path, manifest: &Manifest, backup: &Path, stop: Stop) -> Result<()> {
     let draft = staged.with_added_extension("tar");
     let file = BufWriter::with_capacity(BUFFER_BYTES, files::create(&draft)?);
     let mut tar = tar::Builder::new(Hashing::new(file));
@@ -43,6 +44,7 @@ pub(crate) fn pack(staged: &Path, manifest: &Manifest, backup: &Path) -> Result<
     let json = manifest.encode();
     append(manifest::FILE, json.len() as u64, &mut &json[..])?;
     for name in files::files_under(staged)? {
+        stop.check()?;
         let path = staged.join(&name);
         append(
             &name,
@@ -56,18 +58,27 @@ pub(crate) fn pack(staged: &Path, manifest: &Manifest, backup: &Path) -> Result<
     let mut written = tar.into_inner().at(&draft)?;
     written.flush().at(&draft)?;
     files::sync(&draft)?;
+    let written = written.checksum();
+    tamsin_files::drop_cache(&File::open(&draft).at(&draft)?);
+    let read_back = each_file(&draft, |_, _, _| stop.check());
+    stop.check()?;
+    if !read_back.is_ok_and(|read| read == written) {
+        refuse!(
+            "the disk of {} does not give back what was written to it",
+            backup.display()
+        );
+    }
 
     let (checksum, name) = (
         checksum_file(backup),
         backup.file_name().unwrap_or_default(),
     );
-    let line = format!("{}  {}\n", written.checksum(), name.display());
+    let line = format!("{written}  {}\n", name.display());
     files::create(&checksum)?
         .write_all(line.as_bytes())
         .at(&checksum)?;
     files::sync(&checksum)?;
-    fs::rename(&draft, backup).at(backup)?;
-    files::sync(files::parent_of(backup))
+    tamsin_files::rename(&draft, backup).at(backup)
 }
 
 /// Reads only the start of a backup. Nothing if an earlier release's shell commands made it.

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use crate::error::Result;
 use crate::shelf::{Kind, Shelved};
-use crate::{archive, files, legacy};
+use crate::{archive, files, histories, legacy};
 
 /// A backup that a restore is to read.
 #[derive(Debug, PartialEq, Eq)]
@@ -70,4 +70,13 @@ pub(crate) fn for_site(trails: &[Candidate], data: &[Candidate]) -> Vec<Chosen> 
     (with_records.map(|it| chosen(it, !is_had(it))))
         .chain(only_trails.map(|it| chosen(it, true)))
         .collect()
+}
+
+/// A hub takes one ledger, which is the fullest of these.
+pub(crate) fn for_hub(data: &[Candidate]) -> Result<Option<Chosen>> {
+    let with_manifest = data.iter().filter(|it| it.contains.is_some());
+    let all = with_manifest.chain(legacy::needed_data(data));
+    let fullest = histories::fullest(all.map(|it| it.backup.path.clone()).collect())?;
+    let with_trail = true;
+    Ok(fullest.map(|path| Chosen { path, with_trail }))
 }

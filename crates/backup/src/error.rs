@@ -32,6 +32,9 @@ pub enum Error {
     /// The node's folder is not in order.
     #[error(transparent)]
     Node(#[from] tamsin_node::Error),
+    /// A site's records are not.
+    #[error(transparent)]
+    Records(#[from] tamsin_store::Error),
     /// A hub's ledger is not.
     #[error(transparent)]
     Ledger(#[from] tamsin_ledger::Error),

@@ -2,8 +2,10 @@
 
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, Read};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, lchown};
 use std::path::{Path, PathBuf};
+
+pub(crate) use tamsin_files::folder_of as parent_of;
 
 use crate::error::{At, Result, if_present, refuse};
 
@@ -62,18 +64,39 @@ pub(crate) fn hash_of_start(file: &Path, length: u64) -> Result<Option<String>> 
     Ok((hasher.count() == length).then(|| hasher.finalize().to_string()))
 }
 
+pub(crate) fn exists(path: &Path) -> Result<bool> {
+    tamsin_files::exists(path).at(path)
+}
+
 /// Makes a folder and its parents, for their owner alone.
 pub(crate) fn make_folder(folder: &Path) -> Result<()> {
-    let mut builder = DirBuilder::new();
-    builder.recursive(true).mode(0o700);
-    builder.create(folder).at(folder)
+    if !exists(folder)? {
+        make_folder(parent_of(folder))?;
+        let mut builder = DirBuilder::new();
+        builder.recursive(true).mode(0o700);
+        builder.create(folder).at(folder)?;
+        hand_over(folder)?;
+    }
+    Ok(())
 }
 
 /// Makes or empties a file, for its owner alone.
 pub(crate) fn create(file: &Path) -> Result<File> {
     let mut options = File::options();
     options.write(true).create(true).truncate(true).mode(0o600);
-    options.open(file).at(file)
+    let created = options.open(file).at(file)?;
+    hand_over(file).map(|()| created)
+}
+
+/// Gives what root has made to the owner of the folder in which it lies, whose nightly job must be able to
+/// read and delete it.
+pub(crate) fn hand_over(path: &Path) -> Result<()> {
+    let above = fs::metadata(parent_of(path)).at(path)?;
+    if rustix::process::geteuid().is_root() && above.uid() != 0 {
+        // A network's file system may not let root give anything away.
+        _ = lchown(path, Some(above.uid()), Some(above.gid()));
+    }
+    Ok(())
 }
 
 /// Copies a file, and makes the folder for the copy.
@@ -95,12 +118,7 @@ pub(crate) fn remove(path: &Path) -> Result<()> {
 
 /// Makes the content of a file, or the names in a folder, durable.
 pub(crate) fn sync(path: &Path) -> Result<()> {
-    File::open(path).and_then(|file| file.sync_all()).at(path)
-}
-
-pub(crate) fn parent_of(path: &Path) -> &Path {
-    let parent = path.parent().filter(|it| !it.as_os_str().is_empty());
-    parent.unwrap_or(Path::new("."))
+    tamsin_files::sync(path).at(path)
 }
 
 /// `path` if it exists, and otherwise the nearest folder above it that does.

@@ -7,6 +7,7 @@
 use std::path::{Path, PathBuf};
 
 use tamsin_node::{FORMER_SECRETS, OWNER_MARK};
+pub(crate) use tamsin_site::KEPT_LOG_FILES as LOG_FILES;
 
 pub(crate) const DATA: &str = "data";
 pub(crate) const OFFICE: &str = "data/office";
@@ -17,14 +18,17 @@ pub(crate) const LEDGER: &str = "data/ledger";
 /// Where a restore unpacks a ledger, before that takes the place of the hub's own.
 pub(crate) const UNPACKED_LEDGER: &str = "data/ledger/restore.draft";
 pub(crate) const WEBHOOK: &str = "data/webhook.json";
+/// A site's standby model, and the names of all that it has had.
+pub(crate) const STANDBY: &str = "standby.json";
+pub(crate) const STANDBY_HISTORY: &str = "standby-history.json";
 /// The versions that a site has served, and the contributions that it has offered.
 pub(crate) const LINEAGES: [&str; 2] = ["data/served-versions", "data/offered-contributions"];
 
 /// The recovery log that a site works with, and its copy beside the trail.
 pub(crate) const WORKING_LOG: &str = "data/recovery-log";
 pub(crate) const KEPT_LOG: &str = "data/office/recovery-log";
-/// In the order of copying, since a head must never be newer than the notes beside it.
-pub(crate) const LOG_FILES: [&str; 4] = ["heads", "configuration", "notes", "copies"];
+/// Begins the name of a further log there, which a site merges into its own.
+pub(crate) const ADDED_LOG: &str = "data/office/added-log";
 
 /// Whether this file in [`RECORDS`] has records. The others are a probe and an operator's consent.
 pub(crate) fn is_segment(name: &str) -> bool {
@@ -53,7 +57,7 @@ pub(crate) fn is_rewritten(path: &str) -> bool {
         || matches!(
             parts(path)[..],
             ["data", "records" | "workers", _]
-                | ["data", "office", "recovery-log", "heads" | "configuration"]
+                | ["data", "office", _, "heads" | "configuration"]
                 | ["data", "ledger", "archive.seal"]
         )
 }
@@ -100,6 +104,8 @@ pub(crate) fn place_of(path: &str, label: &str) -> Option<Place> {
             Place::Ledger(format!("archive/{name}"))
         }
         ["data", ..] => return None,
+        // No erasure reaches a backup, so nothing shows that all its patients may still be learned from.
+        [_, STANDBY] => return None,
         // A backup of the keys has them in a folder of any name.
         [_, name] => Place::Key(name.into()),
         [_, FORMER_SECRETS, name] => Place::Key(format!("{FORMER_SECRETS}/{name}")),

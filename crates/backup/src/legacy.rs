@@ -9,20 +9,24 @@ use crate::shelf::{Kind, Shelved};
 /// So many of the newest trails are always taken.
 const NEWEST_TRAILS: usize = 7;
 
-/// The newest backup of the records, if it is one of these.
-pub(crate) fn needed_data(data: &[Candidate]) -> Option<&Candidate> {
-    data.last().filter(|it| it.contains.is_none())
+/// The backups of records or of a ledger that a restore must look at.
+pub(crate) fn needed_data(data: &[Candidate]) -> impl Iterator<Item = &Candidate> {
+    needed(data, 1)
 }
 
-/// Nothing says which of these trails contain which, and years of daily copies would fill the disk.
-/// So this takes the newest, and any that is larger than all later ones, as the last before a loss is.
 pub(crate) fn needed_trails(trails: &[Candidate]) -> impl Iterator<Item = &Candidate> {
+    needed(trails, NEWEST_TRAILS)
+}
+
+/// Nothing says which of these backups contain which, and years of daily copies would fill the disk.
+/// So this takes the `newest`, and any that is larger than all later ones, as the last before a loss is.
+fn needed(backups: &[Candidate], newest: usize) -> impl Iterator<Item = &Candidate> {
     let mut largest = 0;
-    let newest_first = trails.iter().rev().filter(|it| it.contains.is_none());
-    newest_first.enumerate().filter_map(move |(place, trail)| {
-        let is_needed = place < NEWEST_TRAILS || trail.length > largest;
-        largest = largest.max(trail.length);
-        is_needed.then_some(trail)
+    let newest_first = backups.iter().rev().filter(|it| it.contains.is_none());
+    newest_first.enumerate().filter_map(move |(place, backup)| {
+        let is_needed = place < newest || backup.length > largest;
+        largest = largest.max(backup.length);
+        is_needed.then_some(backup)
     })
 }
 

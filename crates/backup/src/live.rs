@@ -3,17 +3,18 @@
 //! No lock is taken that the site would wait for, so a backup that hangs holds up no erasure. Each copy
 //! rests instead on the order in which the site writes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
-use std::io::{self, Read, Seek, SeekFrom};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use tamsin_office::backup::Extent as TrailExtent;
+use tamsin_office::backup::Copied;
+use tamsin_site::backup::{copy_log, has_all_of};
 
 use crate::error::{At, Result, if_present, refuse};
 use crate::files;
-use crate::layout::{self, KEPT_LOG, LOG_FILES, OFFICE, WORKING_LOG};
+use crate::layout::{self, ADDED_LOG, KEPT_LOG, LOG_FILES, OFFICE, WORKING_LOG};
+use crate::take::Stop;
 
 /// For how long a copy may go on chasing the site's writes, after its first round.
 const PATIENCE: Duration = Duration::from_secs(600);
@@ -28,21 +29,31 @@ type Lengths = BTreeMap<String, u64>;
 /// that was gone when we came to it has a successor at the end of some segment. We fetch those ends
 /// until the folder has nothing that we lack. The copy also keeps frames that were wiped after we had
 /// read them, and a site deals with those as it does after a crash.
-pub(crate) fn copy_records(from: &Path, to: &Path) -> Result<()> {
-    copy_segments(from, to, |_| ())
+///
+/// Returns the names of the segments of which some block could not be read.
+pub(crate) fn copy_records(from: &Path, to: &Path, stop: Stop) -> Result<BTreeSet<String>> {
+    copy_segments(from, to, || stop.check())
 }
 
-/// The same, and tells `copied_one` of each segment that it has read from.
-fn copy_segments(from: &Path, to: &Path, mut copied_one: impl FnMut(&str)) -> Result<()> {
+/// The same, and calls `copied_one` after each segment that it has read from.
+fn copy_segments(
+    from: &Path,
+    to: &Path,
+    mut copied_one: impl FnMut() -> Result<()>,
+) -> Result<BTreeSet<String>> {
     files::make_folder(to)?;
     let (mut copied, mut listed, mut deadline) = (Lengths::new(), segment_lengths(from)?, None);
+    let mut unread = BTreeSet::new();
     loop {
         for (name, &length) in &listed {
             let start = copied.get(name).copied().unwrap_or(0);
             if start < length {
-                let added = if_present(append(&from.join(name), &to.join(name), start, length))?;
-                copied.insert(name.clone(), start + added.unwrap_or(0));
-                copied_one(name);
+                let (segment, copy) = (from.join(name), to.join(name));
+                if if_present(append(&segment, &copy, start..length))? == Some(false) {
+                    unread.insert(name.clone());
+                }
+                copied.insert(name.clone(), files::length_of(&copy)?);
+                copied_one()?;
             }
         }
         // A listing is no snapshot, so it counts only once the next one agrees.
@@ -60,7 +71,18 @@ fn copy_segments(from: &Path, to: &Path, mut copied_one: impl FnMut(&str)) -> Re
     }
     // Compaction has moved what counts of these into the others.
     let mut removed = copied.keys().filter(|name| !listed.contains_key(*name));
-    removed.try_for_each(|name| files::remove(&to.join(name)))
+    removed.try_for_each(|name| files::remove(&to.join(name)))?;
+    Ok(unread)
+}
+
+/// Whether the folder `mirror` has a segment that the site's `own` lacks, or has less of.
+pub(crate) fn has_more(mirror: &Path, own: &Path) -> Result<bool> {
+    // A mirror that cannot be listed holds up no backup that is whole without it.
+    let (mirrored, own) = (
+        segment_lengths(mirror).unwrap_or_default(),
+        segment_lengths(own)?,
+    );
+    Ok((mirrored.iter()).any(|(name, length)| own.get(name) < Some(length)))
 }
 
 fn segment_lengths(folder: &Path) -> Result<Lengths> {
@@ -74,17 +96,20 @@ fn segment_lengths(folder: &Path) -> Result<Lengths> {
     Ok(lengths)
 }
 
-/// Adds the bytes `start..end` of one file to another, and returns how many of them there still were.
-fn append(from: &Path, to: &Path, start: u64, end: u64) -> Result<u64> {
-    let mut source = File::open(from).at(from)?;
-    source.seek(SeekFrom::Start(start)).at(from)?;
+/// Adds some bytes of one file to another, as far as it still has them. Returns whether all could be read.
+fn append(from: &Path, to: &Path, bytes: std::ops::Range<u64>) -> Result<bool> {
+    let source = File::open(from).at(from)?;
     let mut copy = File::options().create(true).append(true).open(to).at(to)?;
-    io::copy(&mut source.take(end - start), &mut copy).at(from)
+    tamsin_files::copy_around(&source, bytes, &mut copy).at(to)
 }
 
-/// Copies the audit trail and the recovery log of the site in `node` to the same paths in `staged`.
-/// Returns how far the trail goes, unless it is damaged or the site has none.
-pub(crate) fn copy_trail(node: &Path, staged: &Path) -> Result<Option<TrailExtent>> {
+/// Copies the audit trail and the recovery log of the site in `node` to the same paths in `staged`, with
+/// whatever only the office in its mirror has of them. It uses the folder `spare`.
+pub(crate) fn copy_trail(
+    node: &Path,
+    mirror: Option<&Path>,
+    [staged, spare]: [&Path; 2],
+) -> Result<Copied> {
     let (from, to) = (node.join(OFFICE), staged.join(OFFICE));
     // The site may merge a restored trail or log into its own, and delete it. So those come first.
     for name in files::names_in(&from)? {
@@ -93,24 +118,26 @@ pub(crate) fn copy_trail(node: &Path, staged: &Path) -> Result<Option<TrailExten
             copy_unless_gone(node, staged, &path)?;
         }
     }
-    let extent = tamsin_office::backup::copy(&from, &to, PATIENCE).at(&from)?;
-    // The log comes last, so that it has all that the trail proves.
-    let notes_in = |log: &str| files::length_of(&node.join(log).join("notes"));
-    let log = match notes_in(KEPT_LOG)? > notes_in(WORKING_LOG)? || !node.join(WORKING_LOG).exists()
-    {
-        true => KEPT_LOG,
-        false => WORKING_LOG,
-    };
-    for name in LOG_FILES {
-        let (file, copy) = (node.join(log).join(name), staged.join(KEPT_LOG).join(name));
-        // The site keeps a spare for the day on which a block of the file cannot be read.
-        if_present(files::copy(&file, &copy)).or_else(|error| {
-            files::copy(&file.with_extension("spare"), &copy)
-                .map(Some)
-                .or(Err(error))
-        })?;
+    [&*to, spare].into_iter().try_for_each(files::make_folder)?;
+    let copied = tamsin_office::backup::copy(&from, mirror, [&to, spare], PATIENCE).at(&from)?;
+    files::remove(spare)?;
+    // The logs come last, so that they have all that the trail proves.
+    let mut logs = vec![node.join(WORKING_LOG), node.join(KEPT_LOG)];
+    logs.extend(mirror.map(|office| office.join("recovery-log")));
+    let mut taken = Vec::<&Path>::new();
+    for (number, log) in logs.iter().enumerate() {
+        if files::exists(log)? && !taken.iter().any(|own| has_all_of(own, log)) {
+            let copy = match taken.is_empty() {
+                true => staged.join(KEPT_LOG),
+                false => staged.join(format!("{ADDED_LOG}-{number}")),
+            };
+            files::remove(&copy)?;
+            files::make_folder(&copy)?;
+            copy_log(log, &copy).at(log)?;
+            taken.push(log);
+        }
     }
-    Ok(extent)
+    Ok(copied)
 }
 
 /// Copies each file in a folder of `node` that is still there when its turn comes.
@@ -144,8 +171,9 @@ mod tests {
         fs::write(site.path().join("v4-a"), "ann").unwrap();
         fs::write(site.path().join("v4-b"), "bob").unwrap();
         let mut once = Some(meanwhile);
-        copy_segments(site.path(), copy.path(), |_| {
+        copy_segments(site.path(), copy.path(), || {
             once.take().inspect(|meanwhile| meanwhile(site.path()));
+            Ok(())
         })
         .unwrap();
         let read = |name: String| {

@@ -25,6 +25,9 @@ pub(crate) struct Manifest {
     /// The times of the earlier backups of this kind that have nothing which this one lacks. Of a
     /// site's records, it lacks those that were erased or replaced since.
     pub contains: BTreeSet<String>,
+    /// Whether the site was not shown to have all the records that it had confirmed.
+    #[serde(default)]
+    pub may_lack_records: bool,
 }
 
 /// Whose a backup is.
@@ -58,6 +61,7 @@ impl Manifest {
             owner: owner.clone(),
             extent,
             contains,
+            may_lack_records: false,
         })
     }
 

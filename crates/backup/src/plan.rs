@@ -10,6 +10,7 @@ use ed25519_dalek::VerifyingKey;
 use tamsin_node::{HUB_SETTINGS, Node, SITE_SETTINGS};
 
 use crate::archive::{Contents, Entry};
+use crate::begun::Begun;
 use crate::choice::{self, Chosen};
 use crate::error::{At, Error, Result, refuse};
 use crate::layout::{self, DATA, LEDGER, OFFICE, Place, RECORDS, UNPACKED_LEDGER};
@@ -25,7 +26,18 @@ pub struct Plan {
     pub(crate) keys: Option<Contents>,
     pub(crate) data: Vec<Source>,
     with_records: bool,
+    /// Nothing in a dry run, and while the node lacks the keys to start with. It ends before the locks do.
+    pub(crate) begun: Option<Begun>,
     pub(crate) locks: Vec<File>,
+}
+
+/// What a restore is to do.
+#[derive(Clone, Copy)]
+pub struct Request {
+    /// Whether a site gets its records back too.
+    pub with_records: bool,
+    /// Whether it will only be planned.
+    pub is_dry_run: bool,
 }
 
 /// A backup of a site's trail or records, or of a hub's ledger.
@@ -35,13 +47,17 @@ pub(crate) struct Source {
 }
 
 impl Plan {
-    /// Checks a restore of the node in `folder`, and changes nothing. Each of `backups` is a backup, or
-    /// a folder from which the needed ones are chosen.
-    pub fn new(folder: &Path, backups: &[PathBuf], with_records: bool) -> Result<Self> {
+    /// Checks a restore of the node in `folder`. Each of `backups` is a backup, or a folder from which the
+    /// needed ones are chosen. A plan that fails or is dropped has changed nothing.
+    pub fn new(folder: &Path, backups: &[PathBuf], request: Request) -> Result<Self> {
         let (name, folder) = (shelf::node_name(folder)?, files::absolute(folder)?);
-        let node = open_if_whole(&folder)?;
+        let (node, with_records) = (open_if_whole(&folder)?, request.with_records);
         node.as_ref().map(Node::check_disks).transpose()?;
-        let locks = lock_out_node(&folder)?;
+        let mut locks = lock_out_node(&folder)?;
+        let mut begun = None;
+        if node.is_some() && !request.is_dry_run {
+            begun = Some(begin(&folder, &mut locks)?);
+        }
 
         let (mut shelved, mut named) = (Vec::new(), Vec::new());
         for path in backups {
@@ -73,6 +89,7 @@ impl Plan {
             keys,
             data: Vec::new(),
             with_records,
+            begun,
             locks,
         };
         for contents in named {
@@ -145,12 +162,8 @@ impl Plan {
                 [Kind::Trail, Kind::Data].map(|it| choice::uncontained(shelved, it));
             return Ok(choice::for_site(&trails?, &data?));
         }
-        let newest = shelved.iter().rfind(|backup| backup.kind == Kind::Data);
-        let chosen = |backup: &Shelved| Chosen {
-            path: backup.path.clone(),
-            with_trail: true,
-        };
-        Ok(Vec::from_iter(newest.map(chosen)))
+        let chosen = choice::for_hub(&choice::uncontained(shelved, Kind::Data)?)?;
+        Ok(Vec::from_iter(chosen))
     }
 
     fn add(&mut self, source: Source) -> Result<()> {
@@ -210,8 +223,16 @@ fn open_if_whole(folder: &Path) -> Result<Option<Node>> {
     }
 }
 
+/// Notes that a restore has begun, and adds the lock of a data folder that did not exist before.
+pub(crate) fn begin(folder: &Path, locks: &mut Vec<File>) -> Result<Begun> {
+    let begun = Begun::note(folder)?;
+    locks.clear();
+    *locks = lock_out_node(folder)?;
+    Ok(begun)
+}
+
 /// Takes the locks that a site and a hub take when they start, as far as their folders exist.
-pub(crate) fn lock_out_node(folder: &Path) -> Result<Vec<File>> {
+fn lock_out_node(folder: &Path) -> Result<Vec<File>> {
     let locked = [DATA, RECORDS, LEDGER]
         .map(|path| folder.join(path))
         .into_iter();
@@ -268,7 +289,11 @@ fn identity_in(keys: &Contents) -> Option<VerifyingKey> {
 }
 
 /// Refuses a backup unless it is shown to be this node's.
-fn require_own(backup: &Contents, identity: &VerifyingKey, own: Option<&Owner>) -> Result<()> {
+pub(crate) fn require_own(
+    backup: &Contents,
+    identity: &VerifyingKey,
+    own: Option<&Owner>,
+) -> Result<()> {
     if says_it_is_own(backup, identity, own)? {
         return Ok(());
     }

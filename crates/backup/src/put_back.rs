@@ -6,16 +6,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, Read};
-use std::os::unix::fs::{MetadataExt, chown};
+use std::os::unix::fs::{MetadataExt, chown, fchown};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use tamsin_node::{HUB_SETTINGS, Node, RESTORE_UNDER_WAY, SITE_SETTINGS};
+use tamsin_node::{HUB_SETTINGS, MOUNTS_NOTE, Node, SITE_SETTINGS};
 
 use crate::archive::{self, Contents, Entry};
 use crate::error::{At, Error, Result};
 use crate::layout::{
-    self, AUDITS, DATA, LEDGER, LINEAGES, Place, RECORDS, UNPACKED_LEDGER, WORKERS,
+    self, AUDITS, DATA, LEDGER, LINEAGES, Place, RECORDS, STANDBY, STANDBY_HISTORY,
+    UNPACKED_LEDGER, WORKERS,
 };
 use crate::manifest::Extent;
 use crate::plan::{self, Plan, Source};
@@ -33,6 +34,8 @@ pub struct Restored {
     pub is_site: bool,
     /// Whether its keys and settings were put back.
     pub has_keys: bool,
+    /// Whether the site once had a standby model, which no restore puts back.
+    pub lacks_standby: bool,
     /// Whether an earlier release made every backup of data, so that no trail had a recovery log beside it.
     pub is_from_earlier_release: bool,
     /// What became of a hub's ledger.
@@ -57,42 +60,47 @@ pub fn restore(mut plan: Plan) -> Result<Restored> {
         has_keys: plan.keys.is_some(),
         ..Restored::default()
     };
+    let mut begun = plan.begun.take();
     if let Some(keys) = &plan.keys {
-        writer.put_keys(keys)?;
-        // Only the keys say which disks the node has had.
+        // Only the keys say which disks the node has had, and with the last of them it could start.
+        writer.put_keys(keys, |path| path == MOUNTS_NOTE)?;
+        if !plan.data.is_empty() && tamsin_node::check_mounts(&plan.folder).is_ok() {
+            begun
+                .insert(plan::begin(&plan.folder, &mut plan.locks)?)
+                .keep();
+        }
+        writer.put_keys(keys, |_| true)?;
         Node::open(&plan.folder)?.check_disks()?;
+        let has = |name| keys.files.iter().any(|it| it.path.ends_with(name));
+        restored.lacks_standby =
+            (has(STANDBY) || has(STANDBY_HISTORY)) && !files::exists(&plan.folder.join(STANDBY))?;
     }
     if plan.data.is_empty() {
         return Ok(restored);
     }
+    let mut begun = begun.map_or_else(|| plan::begin(&plan.folder, &mut plan.locks), Ok)?;
     restored.is_from_earlier_release = plan.data.iter().all(|it| it.contents.manifest.is_none());
     writer.make_folder(&plan.folder.join(DATA))?;
-    // A folder that did not exist could not be locked before.
-    plan.locks.clear();
-    plan.locks = plan::lock_out_node(&plan.folder)?;
     writer.clear_drafts(&plan)?;
-    let note = plan.folder.join(DATA).join(RESTORE_UNDER_WAY);
     if plan.is_site {
-        writer.begin(&note)?;
+        begun.keep();
         if plan.has_records() {
             // The site then knows that it may have patients or stays that were erased since.
             tamsin_ledger::revoke_stamp(&plan.folder.join(DATA))?;
         }
         writer.add_all(&plan)?;
     } else {
-        writer.add_all(&plan)?;
+        writer.add_all(&plan).inspect_err(|_| begun.keep())?;
         let unpacked = plan.folder.join(UNPACKED_LEDGER);
         if let Err(error) = tamsin_ledger::backup::verify(&unpacked) {
             files::remove(&unpacked)?;
             return Err(Error::unsound(&plan.data[0].contents.path, error));
         }
-        writer.begin(&note)?;
+        begun.keep();
         restored.ledger = Some(writer.take_unpacked_ledger()?);
     }
     writer.sync()?;
-    files::remove(&note)?;
-    files::sync(files::parent_of(&note))?;
-    Ok(restored)
+    begun.end().map(|()| restored)
 }
 
 /// Writes into a node's folder, in the name of that folder's owner.
@@ -116,7 +124,7 @@ impl Writer {
     }
 
     /// Files that are there stay. The settings come last, since they make the folder a node's.
-    fn put_keys(&mut self, backup: &Contents) -> Result<()> {
+    fn put_keys(&mut self, backup: &Contents, is_due: impl Fn(&str) -> bool) -> Result<()> {
         let mut keys = BTreeMap::new();
         read_again(backup, |entry, content| {
             if let Some(Place::Key(path)) = layout::place_of(&entry.path, "") {
@@ -128,17 +136,12 @@ impl Writer {
             Ok(())
         })?;
         for ((_, path), bytes) in keys {
-            if !self.folder.join(&path).exists() {
+            if is_due(&path) && !files::exists(&self.folder.join(&path))? {
                 self.put(&self.folder.join(path), &mut &bytes[..])?;
                 self.sync()?;
             }
         }
         Ok(())
-    }
-
-    fn begin(&mut self, note: &Path) -> Result<()> {
-        self.put(note, &mut io::empty())?;
-        self.sync()
     }
 
     /// Adds what the backups have. A ledger is only unpacked beside the hub's own.
@@ -152,7 +155,7 @@ impl Writer {
                 return Ok(());
             };
             // The history of versions that the site has begun since follows the backup's.
-            let is_lineage = LINEAGES.contains(&&*entry.path) && target.exists();
+            let is_lineage = LINEAGES.contains(&&*entry.path) && files::exists(&target)?;
             match is_lineage {
                 true => self.put(
                     &target,
@@ -208,7 +211,6 @@ impl Writer {
         for name in files::names_in(&unpacked)?.iter().rev() {
             self.hand_over(&unpacked.join(name))?;
             rename(&unpacked.join(name), &ledger.join(name))?;
-            files::sync(&ledger)?;
         }
         files::remove(&unpacked)?;
         Ok(LedgerOutcome::Replaced(aside))
@@ -218,11 +220,15 @@ impl Writer {
     fn put(&mut self, target: &Path, content: &mut dyn Read) -> Result<()> {
         let draft = target.with_file_name(DRAFT);
         self.make_folder(files::parent_of(target))?;
-        let mut file = files::create(&draft)?;
-        io::copy(content, &mut file).at(&draft)?;
-        self.hand_over(&draft)?;
-        file.sync_all().at(&draft)?;
-        rename(&draft, target)
+        let fill = |file: &mut File| {
+            io::copy(content, file)?;
+            (self.owner).map_or(Ok(()), |(user, group)| {
+                fchown(file, Some(user), Some(group))
+            })
+        };
+        tamsin_files::replace(target, &draft, fill)
+            .map(drop)
+            .at(target)
     }
 
     /// It also hands over a folder that is there, which a run that was cut short may have made.
@@ -269,5 +275,5 @@ fn read_again(
 }
 
 fn rename(from: &Path, to: &Path) -> Result<()> {
-    fs::rename(from, to).at(to)
+    tamsin_files::rename(from, to).at(to)
 }

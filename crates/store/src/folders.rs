@@ -103,7 +103,8 @@ impl Folders {
         Ok(())
     }
 
-    pub(crate) fn file(&self, folder: &Path, segment: SegmentId) -> PathBuf {
+    /// A segment's file in `folder`.
+    pub fn file(&self, folder: &Path, segment: SegmentId) -> PathBuf {
         let (format, number) = (segment.format, u64::from_be_bytes(segment.number));
         folder.join(format!("v{format}-{:08x}-{number:016x}", self.key_hash))
     }

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Context;
-use tamsin_backup::{LedgerOutcome, Plan, Restored};
+use tamsin_backup::{LedgerOutcome, Plan, Request, Restored};
 
 /// Restore one stopped node from its backups
 ///
@@ -16,7 +16,8 @@ use tamsin_backup::{LedgerOutcome, Plan, Restored};
 /// has every entry of the backup. Keys and settings are put back only if the node cannot start without
 /// them, and replace no file, so move a damaged one away first.
 ///
-/// From a folder of backups it takes a hub's newest, and each of a site's that no later one contains.
+/// From a folder of backups it takes a hub's fullest ledger, and each of a site's backups that no later
+/// one contains.
 /// Backups that were made with the shell commands of earlier releases are read too.
 #[derive(clap::Args)]
 pub struct Args {
@@ -34,8 +35,11 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let plan =
-        Plan::new(&args.node, &args.backups, !args.no_records).context("nothing was changed")?;
+    let request = Request {
+        with_records: !args.no_records,
+        is_dry_run: args.dry_run,
+    };
+    let plan = Plan::new(&args.node, &args.backups, request).context("nothing was changed")?;
     let verb = if args.dry_run {
         "Would restore"
     } else {
@@ -87,6 +91,12 @@ fn print_next_steps(folder: &str, restored: &Restored) {
         steps.push(format!(
             "If the status says that the ledger was rolled back: tamsin recover {folder}"
         ));
+        if restored.lacks_standby {
+            steps.push(format!(
+                "No restore puts a standby model back, since one of its patients may have been erased. If \
+                 the site is to have one: tamsin standby install {folder} RECORDS"
+            ));
+        }
         if restored.is_from_earlier_release {
             let step = "An earlier release made these backups. If the hubs were restored too, an officer \
                         may have to confirm what `tamsin recover` lists, and then send links and charts again.";
