@@ -18,7 +18,6 @@ mod invite;
 mod join;
 mod learner;
 mod lease;
-mod letter;
 mod link;
 mod load;
 mod missing;
@@ -36,7 +35,6 @@ mod run;
 mod score;
 mod standby;
 mod status;
-mod support;
 mod synth;
 mod systems;
 mod token;
@@ -44,7 +42,6 @@ mod trail;
 mod training_plan;
 mod up;
 mod verify;
-mod ward;
 
 macro_rules! commands {
     ($($name:ident => $module:ident,)*) => {
@@ -76,19 +73,16 @@ commands! {
     Link => link,
     Missing => missing,
     Predict => predict,
-    Ward => ward,
     Erase => erase,
     Retention => retention,
     Drafts => drafts,
     Registry => registry,
     Status => status,
-    Support => support,
     Verify => verify,
     Audit => audit,
     Evaluate => evaluate,
     Model => model,
     Standby => standby,
-    Letter => letter,
     Export => export,
     Trail => trail,
     Learner => learner,
