@@ -1,10 +1,14 @@
 //! File calls that are durable, and that never take a failure for an absence.
 
+mod rewriting;
+
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
+
+pub use rewriting::RewritingFile;
 
 /// A disk fails to read this much at a time.
 pub const BLOCK_BYTES: u64 = 4_096;

@@ -5,12 +5,13 @@
 //! is read only for a name that the hubs do not know. Serving never waits for it.
 
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, Write};
+use std::io::{self, BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError, SyncSender};
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
+use tamsin_files::RewritingFile;
 use tamsin_protocol::sealing::Members;
 use tamsin_protocol::{Digest, Manifest, ShardHead, SiteId};
 
@@ -122,8 +123,8 @@ pub(crate) fn start(path: PathBuf) -> io::Result<SyncSender<Lineage>> {
 
 struct Writer {
     path: PathBuf,
-    /// Stays open, so that nothing is made under a disk that has been unmounted.
-    file: Option<File>,
+    /// Stays open, so that nothing is made under a disk that has been unmounted. Its length is beside it.
+    file: Option<(RewritingFile, u64)>,
     is_synced: bool,
     /// What the next change builds on.
     last: Lineage,
@@ -168,17 +169,22 @@ impl Writer {
         // The first zero ends whatever a crash or a full disk has left unfinished.
         let mut bytes = vec![0];
         bytes.extend(postcard::to_stdvec_cobs(change).map_err(io::Error::other)?);
-        let file = match self.file.take() {
-            Some(file) => file,
-            None => (File::options().create(true).append(true)).open(&self.path)?,
+        let open = || {
+            let file =
+                (File::options().write(true).create(true).truncate(false)).open(&self.path)?;
+            let length = file.metadata()?.len();
+            io::Result::Ok((RewritingFile::new(file), length))
         };
+        let opened = self.file.take().map_or_else(open, Ok)?;
+        let (file, length) = self.file.insert(opened);
+        let added = bytes.len() as u64;
         self.is_synced = false;
-        self.file.insert(file).write_all(&bytes)
+        file.write_at(bytes, *length).map(|()| *length += added)
     }
 
     fn sync(&mut self) {
-        if let Some(file) = self.file.as_ref().filter(|_| !self.is_synced) {
-            self.is_synced = file.sync_data().is_ok();
+        if let Some((file, _)) = self.file.as_ref().filter(|_| !self.is_synced) {
+            self.is_synced = file.sync().is_ok();
         }
     }
 }

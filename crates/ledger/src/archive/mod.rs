@@ -16,12 +16,13 @@ use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tamsin_files::RewritingFile;
 
 use crate::error::At;
 use crate::witness::{Witness, WitnessFile};
@@ -90,7 +91,7 @@ pub(crate) struct Archive {
     seal: Mutex<Seal>,
     /// The newest segment. Held for the whole of a write, so that readers need not wait for the
     /// disk.
-    writer: Mutex<File>,
+    writer: Mutex<Arc<RewritingFile>>,
     catalog: Mutex<Catalog>,
     pub witness: Witness,
     _lock: File,
@@ -125,7 +126,7 @@ impl Archive {
             newest: Vec::new(),
             older: BTreeMap::new(),
         };
-        let writer = Mutex::new(catalog.reopen()?);
+        let writer = Mutex::new(writer_of(catalog.reopen()?));
         Ok(Self {
             dir,
             role,
@@ -175,9 +176,9 @@ impl Archive {
             return Ok(false);
         }
         if end >= SEGMENT_BYTES {
-            file.sync_data().at(&self.dir)?;
+            file.sync().at(&self.dir)?;
             let segment = Segment::create(&self.dir, tip)?;
-            (*file, end) = (segment.writer()?, FIRST_RECORD);
+            (*file, end) = (writer_of(segment.writer()?), FIRST_RECORD);
             let mut catalog = locked(&self.catalog);
             (catalog.end, catalog.newest) = (
                 End {
@@ -191,22 +192,20 @@ impl Archive {
         }
         let tip = tip.after(entry);
         let record = segment::record(entry, tip);
-        let written = file.write_all_at(&record, end).and_then(|()| {
+        let offset = end + record.len() as u64;
+        let written = file.write_at(record, end).and_then(|()| {
             if self.role == Role::Original {
-                file.sync_data()
+                file.sync()
             } else {
                 Ok(())
             }
         });
         if written.is_err() {
-            // A failed sync may leave the pages marked clean. The next attempt must write them
-            // anew.
-            file.set_len(end).at(&self.dir)?;
+            file.truncate(end).at(&self.dir)?;
         }
         written.at(&self.dir)?;
         self.witness.advance(tip)?;
         let mut catalog = locked(&self.catalog);
-        let offset = end + record.len() as u64;
         catalog.end = End {
             tip,
             offset,
@@ -224,10 +223,10 @@ impl Archive {
         let mut seal = locked(&self.seal);
         let (file, end) = {
             let writer = locked(&self.writer);
-            (writer.try_clone(), locked(&self.catalog).end)
+            (Arc::clone(&writer), locked(&self.catalog).end)
         };
         if self.role == Role::Replica {
-            file.and_then(|file| file.sync_data()).at(&self.dir)?;
+            file.sync().at(&self.dir)?;
         }
         seal.write(end)
     }
@@ -244,7 +243,7 @@ impl Archive {
             .iter()
             .cloned()
             .partition(|segment| segment.first <= end.segment);
-        file.sync_data().at(&self.dir)?;
+        file.sync().at(&self.dir)?;
         seal.write(end)?;
         catalog.cuts += 1;
         dropped.iter().rev().try_for_each(Segment::set_aside)?;
@@ -254,7 +253,7 @@ impl Archive {
             Segment::create(&self.dir, end.tip)?;
         }
         (catalog.end, catalog.segments) = (end, if kept.is_empty() { vec![newest] } else { kept });
-        *file = catalog.reopen()?;
+        *file = writer_of(catalog.reopen()?);
         Ok(())
     }
 
@@ -311,6 +310,7 @@ impl Archive {
             return Ok(false);
         }
         fs::create_dir_all(&self.dir).at(&self.dir)?;
+        file.sync().at(&self.dir)?;
         let mended = segment.writer()?;
         mended
             .write_all_at(&whole.bytes, 0)
@@ -324,7 +324,7 @@ impl Archive {
         {
             catalog.segments.insert(place, segment);
         }
-        *file = catalog.reopen()?;
+        *file = writer_of(catalog.reopen()?);
         Ok(true)
     }
 
@@ -354,6 +354,10 @@ impl Archive {
         let (segment, offsets) = locked(&self.catalog).locate(from, to)?;
         segment.read(from, &offsets)
     }
+}
+
+fn writer_of(segment: File) -> Arc<RewritingFile> {
+    Arc::new(RewritingFile::new(segment))
 }
 
 /// The segments of the archive under `ledger_dir`, oldest first.
