@@ -2,8 +2,11 @@
 //! the site's whole folder, and a reboot ends it together with its audit.
 
 use std::fs::{self, File};
+use std::io;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+
+use tamsin_files::if_present;
 
 /// The audit's side.
 pub struct MemoryLock {
@@ -30,30 +33,25 @@ impl Drop for MemoryLock {
 }
 
 /// The locks that are held, each with the name of its reading's folder. Those of killed audits are removed.
-pub fn held(witness: &Path) -> Vec<(PathBuf, File)> {
-    let entries = witness
-        .parent()
-        .and_then(|folder| fs::read_dir(folder).ok());
-    let if_held = |entry: fs::DirEntry| {
-        let path = entry.path();
-        let name = path
+pub fn held(witness: &Path) -> io::Result<Vec<(PathBuf, File)>> {
+    let (mut held, folder) = (Vec::new(), tamsin_files::folder_of(witness));
+    for entry in if_present(fs::read_dir(folder))?.into_iter().flatten() {
+        let path = entry?.path();
+        let Some(name) = path
             .extension()
-            .filter(|_| path.with_extension("") == witness)?;
+            .filter(|_| path.with_extension("") == witness)
+        else {
+            continue;
+        };
         // Anybody can make files there, and another user's must hold up no erasure.
-        if entry.metadata().ok()?.uid() != rustix::process::geteuid().as_raw() {
-            return None;
+        let owner = if_present(fs::symlink_metadata(&path))?.map(|it| it.uid());
+        if owner != Some(rustix::process::geteuid().as_raw()) {
+            continue;
         }
-        let file = File::open(&path).ok()?;
-        if file.try_lock().is_ok() {
-            _ = fs::remove_file(&path);
-            return None;
+        match if_present(File::open(&path))? {
+            Some(file) if file.try_lock().is_err() => held.push((name.into(), file)),
+            _ => _ = fs::remove_file(&path),
         }
-        Some((name.into(), file))
-    };
-    entries
-        .into_iter()
-        .flatten()
-        .flatten()
-        .filter_map(if_held)
-        .collect()
+    }
+    Ok(held)
 }

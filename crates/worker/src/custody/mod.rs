@@ -146,7 +146,7 @@ impl Custody {
             notes: Some(notes),
             on_news: Some(Box::new(on_news)),
             awaits_ledger: true.into(),
-            readings: Readings::new(site_folder, data, witness),
+            readings: Readings::new(site_folder, data, witness)?,
             own_reading: Mutex::default(),
         });
         // Otherwise the ledger's list would have the runs of a living audit swept.

@@ -214,21 +214,23 @@ struct Wait {
 }
 
 impl Readings {
-    pub fn new(site_folder: &Path, data: &Path, witness: &Path) -> Self {
+    /// Fails if it cannot tell whether an audit still runs.
+    pub fn new(site_folder: &Path, data: &Path, witness: &Path) -> io::Result<Self> {
         let readings = Self {
             data: data.to_owned(),
             ..Self::default()
         };
         let is_in_use = |folder| File::open(folder).is_ok_and(|lock| is_locked(&lock));
-        let mut held = memory_locks::held(witness);
+        let mut held = memory_locks::held(witness)?;
         held.retain(|(name, _)| !is_in_use(data.join(name)));
         let mut lost = Vec::from_iter(held.into_iter().map(|(_, lock)| lock));
         if !readings.folders().into_iter().flatten().any(is_in_use) {
-            lost.extend(File::open(site_folder.join(ANCHOR)).ok().filter(is_locked));
+            let anchor = tamsin_files::if_present(File::open(site_folder.join(ANCHOR)))?;
+            lost.extend(anchor.filter(is_locked));
         }
         readings.state().lost = lost;
         readings.notice_losses();
-        readings
+        Ok(readings)
     }
 
     pub fn holds(&self, patient: Pseudonym) -> bool {
@@ -383,9 +385,9 @@ impl Readings {
     }
 }
 
-/// Whether somebody else holds a lock on it. If not, the caller does until it drops the file.
+/// Whether somebody else may hold a lock on it. If not, the caller does until it drops the file.
 fn is_locked(file: &File) -> bool {
-    matches!(file.try_lock(), Err(TryLockError::WouldBlock))
+    file.try_lock().is_err()
 }
 
 #[cfg(test)]
@@ -400,7 +402,18 @@ mod tests {
     }
 
     fn watch(folder: &Path) -> Readings {
-        Readings::new(folder, folder, &folder.join("witness"))
+        Readings::new(folder, folder, &folder.join("witness")).unwrap()
+    }
+
+    #[test]
+    fn a_lock_that_cannot_be_opened_does_not_count_as_free() -> io::Result<()> {
+        for name in [ANCHOR, "witness.reading-1"] {
+            let data = tempfile::tempdir()?;
+            let (data, lock) = (data.path(), data.path().join(name));
+            std::os::unix::fs::symlink(&lock, &lock)?;
+            assert!(Readings::new(data, data, &data.join("witness")).is_err());
+        }
+        Ok(())
     }
 
     #[test]
