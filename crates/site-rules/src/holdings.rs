@@ -375,6 +375,15 @@ impl Holdings {
         seals
     }
 
+    /// Whether what is confirmed stands for all these holdings. It does not if another machine has run as
+    /// this site since a load read what to build on.
+    pub(super) fn covers(&self, holdings: &[(Pseudonym, Holding)]) -> bool {
+        let is_covered = |(patient, held): &(Pseudonym, Holding)| {
+            (self.confirmed.get(patient)).is_none_or(|confirmed| confirmed.accounts_for(held))
+        };
+        holdings.iter().all(is_covered)
+    }
+
     pub(super) fn owe(&mut self, pseudonym: Pseudonym) {
         self.refuse(&[pseudonym]);
         self.owed.entry(pseudonym).or_default();

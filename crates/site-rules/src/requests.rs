@@ -19,7 +19,7 @@ const LINGER_MS: Millis = 2_000;
 impl Session {
     /// Sends every client request that this session has not sent yet.
     pub(super) fn send_requests(&mut self, core: &mut Core, now: Millis) {
-        let mut calls = Vec::new();
+        let (mut calls, mut overtaken) = (Vec::new(), Vec::new());
         let known_size = core.memory.head.map_or(0, |signed| signed.head.size);
         for (&id, pending) in core.requests.range_mut(self.requests_sent + 1..) {
             calls.push(match &mut pending.request {
@@ -29,7 +29,9 @@ impl Session {
                         let losses = core.memory.losses.clone();
                         core.outputs.push(Output::RememberLosses(losses));
                     }
-                    (id, Call::Confirm(core.holdings.confirm(holdings)))
+                    let seals = core.holdings.confirm(holdings);
+                    overtaken.extend((!core.holdings.covers(holdings)).then_some(id));
+                    (id, Call::Confirm(seals))
                 }
                 ClientRequest::Erase(orders) => (id, Call::Erase(orders.clone())),
                 ClientRequest::Link(change) => {
@@ -65,6 +67,12 @@ impl Session {
             if matches!(request, Some(ClientRequest::ConfirmHere(_))) {
                 core.finish_once_saved(id, Outcome::Reply(Reply::Done));
             } else {
+                // The other patients' checksums still go to the ledger.
+                if overtaken.contains(&id) {
+                    let reason = "another machine has run as this site meanwhile, and stored other records \
+                                  of these patients; see that only one runs, and send the load again";
+                    core.finish(id, Outcome::Reply(Reply::Unavailable(reason.into())));
+                }
                 core.send(ToHub::Call(id, call));
             }
         }
