@@ -209,6 +209,41 @@ def test_only_an_officer_decides_and_a_proven_erasure_cannot_be_dismissed(
     assert erasure_of(net, "patient")["id"] in proven["erasures"] and not erasure_of(net, "nobody")
 
 
+def test_an_erasure_whose_certificate_the_trail_shows_cannot_be_dismissed(
+    federation: Callable[..., Federation], tmp_path: Path
+) -> None:
+    net = federation(1, "--lease", "2s").start()
+    back_up(net, tmp_path)
+    (erasure,) = net.erase("site-1", ["nobody"], "complete")
+    net.persist("site-1", f"/v1/erasures/{erasure}/certificate")
+    eventually(lambda: noted(net, "certificate_issued"))
+    keep_trails(net, without_logs(put_back(net, tmp_path)))
+    await_halt(net.start())
+    assert recover(net).returncode == 3
+    assert recover(net, "--dismiss", ",".join(line["id"] for line in lost(net))).returncode == 1
+    confirm_all(net)
+    assert erasure_of(net, "nobody")["id"] == erasure
+
+
+def test_a_dismissed_withdrawal_halts_nobody_at_the_next_restore(
+    federation: Callable[..., Federation], tmp_path: Path
+) -> None:
+    net = federation(1, "--lease", "2s").start()
+    net.persist("site-1", "/v1/links", json=PAIR)
+    back_up(net, tmp_path)
+    net.persist("site-1", "/v1/links/withdraw", json=PAIR)
+    keep_trails(net, without_logs(put_back(net, tmp_path)))
+    await_halt(net.start())
+    assert recover(net).returncode == 3
+    assert recover(net, "--dismiss", ",".join(line["id"] for line in lost(net))).returncode == 0
+    net.kill("site-1")
+    for command in ("backup", "restore"):
+        tamsin(command, net.folder / "site-1", tmp_path / "shelf")
+    net.start("site-1")
+    eventually(lambda: net.call("site-1", "/v1/audit-trail").ok or lost(net))
+    assert not lost(net) and "tamsin recover" not in trouble(net)
+
+
 def test_a_site_that_cannot_read_its_restored_trail_does_not_serve_and_nobody_follows_a_link(
     federation: Callable[..., Federation], tmp_path: Path
 ) -> None:

@@ -1,9 +1,9 @@
 //! Reads from the audit trail the deeds that a site [checks against the ledger](tamsin_protocol::trail_check).
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use itertools::Itertools;
-use tamsin_client::shapes::{Action, Event, Request};
+use tamsin_client::shapes::{Action, Event, Request, Timestamp};
 use tamsin_protocol::trail_check::{Deed, TrailLine};
 use tamsin_protocol::{Identifier, Position, Pseudonym, Tag};
 use tamsin_site_rules::{OpenedTrail, TrailPage, TrailScope};
@@ -19,6 +19,14 @@ pub struct DeedReader {
     /// They come last, because a later line can undo them.
     withdrawals: HashMap<[Pseudonym; 2], Vec<TrailLine>>,
     cancellations: HashMap<String, TrailLine>,
+    /// The [names](name_of_line) of those lines, and of the lines that an officer has dismissed.
+    names: HashMap<i64, String>,
+    dismissed: HashSet<String>,
+}
+
+/// What an officer's decision calls a line. Trails keep this, so it must not change.
+pub fn name_of_line(action: Action, at: Timestamp) -> String {
+    format!("the line `{action}` of {at}")
 }
 
 impl DeedReader {
@@ -29,6 +37,8 @@ impl DeedReader {
             after: 0,
             withdrawals: HashMap::new(),
             cancellations: HashMap::new(),
+            names: HashMap::new(),
+            dismissed: HashSet::new(),
         }
     }
 
@@ -77,6 +87,7 @@ impl DeedReader {
                 if is_unlogged && (!may_be_upgrade || leaves_words(event.action)) {
                     lines.extend(deeds_in(event).into_iter().map(|deeds| line(false, deeds)));
                 }
+                self.note_name(id, event);
                 self.note_withdrawals(event, line);
                 let draft = event.draft.as_deref().and_then(&position_of);
                 self.note_cancellation(event, heeds_unanswered, draft, line);
@@ -88,7 +99,15 @@ impl DeedReader {
     fn finish(&mut self, office: &Office) -> TrailPage {
         let withdrawals = self.withdrawals.drain().flat_map(|(_, lines)| lines);
         let cancellations = self.cancellations.drain().map(|(_, line)| line);
-        let parts = withdrawals.chain(cancellations).sorted_by_key(|it| it.id);
+        let is_dismissed = |id| {
+            self.names
+                .get(&id)
+                .is_some_and(|it| self.dismissed.contains(it))
+        };
+        let open = withdrawals
+            .chain(cancellations)
+            .filter(|it| !is_dismissed(it.id));
+        let parts = open.sorted_by_key(|it| it.id);
         let mut lines = Vec::<TrailLine>::new();
         for part in parts {
             match lines.last_mut() {
@@ -101,6 +120,18 @@ impl DeedReader {
                 earlier_lines: lock(&office.chronicle).opened.earlier_lines,
             },
             lines => TrailPage::Lines(lines),
+        }
+    }
+
+    /// The ledger never gets what was dismissed, so it would seem to have lost that at every later check.
+    fn note_name(&mut self, id: i64, event: &Event) {
+        match event.action {
+            Action::WithdrawalConfirmed | Action::Unlinked | Action::DraftCancelled => {
+                let name = name_of_line(event.action, event.since.unwrap_or(event.at));
+                self.names.insert(id, name);
+            }
+            Action::LossDismissed => self.dismissed.extend(event.detail.clone()),
+            _ => {}
         }
     }
 
@@ -119,7 +150,7 @@ impl DeedReader {
             ids.iter().map(erasure).collect_vec()
         };
         match event.action {
-            Action::PatientsErased | Action::RequestRecovered => {
+            Action::PatientsErased | Action::RequestRecovered | Action::CertificateIssued => {
                 Some((true, erasures(&event.pseudonyms, true)))
             }
             Action::LinkedIdentifiersErased => Some((true, erasures(&event.pseudonyms, false))),

@@ -42,7 +42,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
 
 use chronicle::Chronicle;
 use database::Span;
-pub use deeds::DeedReader;
+pub use deeds::{DeedReader, name_of_line};
 pub use deposits::{Batch, Undeposited, Unread};
 pub use error::Error;
 pub use footprint::{Footprint, Weight};

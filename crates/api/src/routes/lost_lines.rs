@@ -115,7 +115,7 @@ pub async fn decide_lost(
                 reference: line.reference.clone(),
                 ..Event::new(action, &caller.name).about(line.erasures.clone())
             };
-            let mut detail = format!("the line `{}` of {}", line.action, line.at);
+            let mut detail = tamsin_office::name_of_line(line.action, line.at);
             if let Some(what) = line.send_again.as_ref().filter(|_| officer.is_some()) {
                 detail += &format!("; {what} since then must be sent again");
             }
