@@ -70,7 +70,7 @@ impl Site {
         core.outputs.extend(core.trail.next_read(now));
         if let Some(earlier_lines) = core.trail.conclude() {
             // A contribution for an earlier batch may have seen a patient who has been erased again.
-            core.first_batch_to_offer = core.last_batch;
+            core.first_batch_to_offer = core.first_batch_to_offer.max(core.last_batch);
             core.note_if_caught_up();
             self.save_checked_trail(earlier_lines);
         }

@@ -7,6 +7,7 @@
 
 mod checking;
 mod collecting;
+mod comparing;
 mod core;
 mod exchange;
 mod expected;
@@ -39,6 +40,7 @@ use tamsin_protocol::{
     Unexplained, Welcome,
 };
 
+pub use self::comparing::may_find_given_up_rows;
 use self::core::Core;
 use self::exchange::Exchange;
 use self::expected::Standing;
@@ -388,8 +390,7 @@ impl Site {
         self.core.holdings.confirmed_of_stays(stays)
     }
 
-    /// Answers [`Output::Compare`] with what the disk now holds of those patients. After a failure
-    /// that is nothing, and the next session or load tries again.
+    /// Answers [`Output::Compare`] with what the disk now holds of those patients.
     pub fn compared(&mut self, holdings: &[(Pseudonym, Holding)]) {
         let core = &mut self.core;
         core.comparisons -= 1;
@@ -400,6 +401,7 @@ impl Site {
             let seals = core.holdings.confirm(holdings);
             session.confirm(core, &seals);
         }
+        self.offer_again_if_compared();
     }
 
     /// No prediction can answer from the version installed at `log_index` any more.

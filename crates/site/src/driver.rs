@@ -11,10 +11,10 @@ use tamsin_learn::Learner;
 use tamsin_learn::features::Features;
 use tamsin_node::{SiteConfig, lease_clock, timeline};
 use tamsin_protocol::{
-    Budget, CallId, Digest, Holding, Layout, Millis, ModelSpec, Page, Pseudonym,
+    Budget, CallId, Digest, Holding, Layout, Millis, ModelSpec, Page, Pseudonym, Seal,
     SignedConfiguration, SignedHead, ToHub, TrainingPlan, TrainingPlans, Turn, Unexplained,
 };
-use tamsin_site_rules::{Disk, Output, Site, TrailScope, Trouble};
+use tamsin_site_rules::{Disk, Output, Site, TrailScope, Trouble, may_find_given_up_rows};
 use tamsin_unlearn::{Engine, Report};
 use tamsin_worker::Custody;
 use tokio::sync::{mpsc, oneshot};
@@ -22,6 +22,7 @@ use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::timeout;
 
 use crate::combining::{Combining, ServingPlan};
+use crate::comparing::{self, RETRY_PAUSE};
 use crate::input::{Input, LinkId, Waiter};
 use crate::log_format;
 use crate::log_writer::{self, LogTask};
@@ -37,8 +38,8 @@ const TICK: Duration = Duration::from_millis(50);
 const BATCH_INPUTS: usize = 1_024;
 
 /// What the rules read from the disk.
-struct SiteDisk {
-    engine: Arc<Engine>,
+pub(crate) struct SiteDisk {
+    pub(crate) engine: Arc<Engine>,
 }
 
 impl Disk for SiteDisk {
@@ -92,6 +93,8 @@ pub(crate) struct Driver {
     installed_budget: Budget,
     logged_trouble: Option<Trouble>,
     unsaved_configuration: Option<Arc<SignedConfiguration>>,
+    /// When to try again to save them.
+    unsaved_losses: Option<(Millis, Vec<(Pseudonym, Seal)>)>,
     /// [`lease_clock::slept_ms`], as last seen.
     slept_ms: Millis,
     /// Stamps the data folder, from when a restart need no longer take it for an old one.
@@ -154,6 +157,7 @@ impl Driver {
             installed_budget: Budget::NONE,
             logged_trouble: None,
             unsaved_configuration: None,
+            unsaved_losses: None,
             slept_ms: lease_clock::slept_ms(),
             stamping: JoinSet::new(),
             stamping_recovery_log: JoinSet::new(),
@@ -182,16 +186,18 @@ impl Driver {
             {
                 self.follow();
             }
+            if let Some((_, losses)) = self
+                .unsaved_losses
+                .take_if(|(at, _)| *at <= lease_clock::now())
+            {
+                self.save_losses(losses);
+            }
             self.attest_retraining();
             self.rules.advance(lease_clock::now(), &self.disk);
             self.note_unexplained();
             self.carry_out();
             self.signal_if_settled();
             self.log_new_trouble();
-            if !self.rules.may_be_old() && self.stamping.is_empty() {
-                let data_dir = self.config.data_dir.clone();
-                self.stamping.spawn(tamsin_ledger::keep_stamping(data_dir));
-            }
             // Without this stamp, the next start takes the trail for a restored one, and checks it again.
             let is_current = !self.rules.may_have_forgotten() && self.rules.is_trail_checked();
             if is_current && self.stamping_recovery_log.is_empty() {
@@ -199,6 +205,19 @@ impl Driver {
                 self.stamping_recovery_log
                     .spawn(tamsin_ledger::keep_stamping(folder));
             }
+        }
+    }
+
+    /// The first stamp precedes every later answer. A site that dies just after its first load would
+    /// otherwise take its disk for an old one.
+    fn stamp_once_whole(&mut self) {
+        if !self.rules.may_be_old() && self.stamping.is_empty() {
+            let (data_dir, (done, stamped)) = (self.config.data_dir.clone(), oneshot::channel());
+            _ = self.log_tasks.send(LogTask::Stamp(data_dir.clone(), done));
+            self.stamping.spawn(async {
+                _ = stamped.await;
+                tamsin_ledger::keep_stamping(data_dir).await
+            });
         }
     }
 
@@ -324,6 +343,7 @@ impl Driver {
         self.standby
             .is_removed
             .store(self.rules.is_removed(), Ordering::SeqCst);
+        self.stamp_once_whole();
         let mut outputs = self.rules.take_outputs();
         if self.plans.is_none()
             && let Some(place) = outputs
@@ -393,10 +413,7 @@ impl Driver {
                         self.follow();
                     }
                 }
-                Output::RememberLosses(losses) => {
-                    let may_have_ended = false;
-                    self.remember(log_format::LOSSES, &(losses, may_have_ended));
-                }
+                Output::RememberLosses(losses) => self.save_losses(losses),
                 Output::WitnessUnwritten(it) => crate::witness::save_unwritten(&self.witness, &it),
                 Output::Follow(plans) => {
                     self.plans = Some(plans);
@@ -465,25 +482,19 @@ impl Driver {
             patients = patients.len(),
             "comparing records from different histories with what was confirmed"
         );
-        let (engine, inputs) = (Arc::clone(&self.disk.engine), self.inputs.clone());
-        crate::work::spawn_blocking(move || {
-            let holdings = engine.compare(patients).unwrap_or_else(|error| {
-                tracing::error!(%error, "cannot compare the records; restart the site to try again");
-                Vec::new()
-            });
-            _ = inputs.send(Input::With(Box::new(move |rules| {
-                rules.compared(&holdings)
-            })));
-        })
+        comparing::begin(Arc::clone(&self.disk.engine), self.inputs.clone(), patients)
     }
 
     /// Whether this compares a frame that may have missed a write-off.
     fn may_find_given_up_rows(&self, output: &Output) -> bool {
-        let may_have_missed = |(patient, confirmed): &(Pseudonym, Option<Holding>)| {
-            let both = self.disk.engine.holding(*patient).zip(confirmed.as_ref());
-            both.is_some_and(|(own, confirmed)| own.may_precede_write_off(confirmed))
-        };
-        matches!(output, Output::Compare(patients) if patients.iter().any(may_have_missed))
+        matches!(output, Output::Compare(patients) if may_find_given_up_rows(patients, &self.disk))
+    }
+
+    fn save_losses(&mut self, losses: Vec<(Pseudonym, Seal)>) {
+        let may_have_ended = false;
+        let is_saved = self.remember(log_format::LOSSES, &(&losses, may_have_ended));
+        let again_at = lease_clock::now() + RETRY_PAUSE.as_millis() as Millis;
+        self.unsaved_losses = (!is_saved).then_some((again_at, losses));
     }
 
     /// Likewise has the engine rewrite the frames that have these erased stays.

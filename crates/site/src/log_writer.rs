@@ -26,6 +26,8 @@ pub(crate) enum LogTask {
     Recall(LinkId, Option<(Turn, u64)>),
     /// Saves the head durably, and then deletes the added logs.
     ForgetAdded(Box<SignedHead>),
+    /// Stamps this data folder before any later client hears, and then hangs up.
+    Stamp(std::path::PathBuf, tokio::sync::oneshot::Sender<()>),
     /// Makes all earlier notes durable with their head, and then hangs up.
     Flush(Sender<()>),
 }
@@ -74,6 +76,8 @@ fn run(mut recovery_log: RecoveryLog, queue: &Receiver<LogTask>, inputs: &Unboun
                 }
                 LogTask::Recall(link, copies) => recall = Some((link, copies)),
                 LogTask::ForgetAdded(head) => (newest, forgets_added) = (Some(*head), true),
+                // The stamp is renewed for as long as the site runs, which also makes up for a failure.
+                LogTask::Stamp(folder, _done) => _ = tamsin_ledger::stamp_as_current(&folder),
                 LogTask::Flush(done) => flushes.push(done),
             }
         }

@@ -19,7 +19,7 @@ const PAUSE_PER_PATIENT: Duration = Duration::from_millis(1);
 const PATIENTS_AT_ONCE: usize = 50_000;
 const RETRY_AFTER: Duration = Duration::from_secs(2);
 
-/// Asks the ledger about the standby's patients whenever the model has changed, for ever.
+/// Asks the ledger about the standby's patients whenever it has grown, for ever.
 pub(crate) async fn follow_ledger(site: Site) {
     let mut cleared = None;
     loop {
@@ -32,9 +32,11 @@ pub(crate) async fn follow_ledger(site: Site) {
         else {
             continue;
         };
-        // A site that has no model asks too, since that is when its standby answers.
-        let installed = site.serving.installed().map(|it| it.log_index);
-        let present = Some((standby.version(), installed));
+        // An erasure of a patient whom nobody holds changes no model.
+        let head = site
+            .with_rules(|rules| rules.head().map(|it| it.head))
+            .await;
+        let present = Some((standby.version(), head.ok().flatten()));
         if cleared == present {
             continue;
         }
