@@ -201,7 +201,7 @@ def test_what_a_killed_backup_of_roots_has_left_stops_no_nightly_job(federation,
     assert signalled("KILL", "rename", 2, "backup", net.folder / SITE, shelf) == -signal.SIGKILL
     assert list(shelf.glob("*.unfinished/records/v*"))
     os.chown(shelf, USER, USER)
-    shutil.copy(TAMSIN, shelf.parent)
+    shutil.copy(TAMSIN, shelf.with_name("tamsin"))
     subprocess.run(["chown", "-R", f"{USER}:{USER}", net.folder], check=True)
     # Only root may enter the folders above the test's own, so the job is given that under another name.
     job = (
@@ -361,6 +361,25 @@ def test_an_erasure_removes_a_standby_whose_file_cannot_be_read_just_then(with_s
     assert not file.exists()
 
 
+def test_an_erasure_elsewhere_that_changes_no_model_removes_the_standby(with_standby) -> None:
+    net, patient = with_standby
+    net.settle()
+    eventually(lambda: "standby_loaded" in tamsin("trail", net.folder / SITE))
+    net.erase("site-2", [patient], "complete")
+    eventually(lambda: not (net.folder / SITE / "standby.json").exists())
+
+
+def test_a_loss_that_could_not_be_saved_is_saved_later(federation) -> None:
+    net = started(federation)
+    net.kill(SITE)
+    shutil.rmtree((data := net.folder / SITE / "data") / "records")
+    (in_the_way := data / "recovery-log/losses.new").mkdir()
+    expect_records(net.start(SITE), 0, are_missing=True)
+    assert not (data / "recovery-log/losses").exists()
+    in_the_way.rmdir()
+    eventually((data / "recovery-log/losses").exists)
+
+
 def test_each_line_comes_from_whichever_damaged_copy_has_it(federation, mirror) -> None:
     net = started(federation, mirror)
     cases = ask_for_forty(net, data := net.folder / SITE / "data", mirror)
@@ -401,7 +420,7 @@ def test_no_request_is_lost_for_a_full_mirror(federation, mirror, mount, has_res
     if has_reserve:
         assert None not in net.persist(SITE, "/v1/erasures/lookup", json={"ids": erasures})["erasures"]
     else:
-        eventually(lambda: "--confirm" in "".join(map(str, vars(attempt("recover", net.folder, "--wait", "1s")).values())))
+        eventually(lambda: net.call(SITE, "/v1/recovery/lost").json().get("lost"))
 
 
 def test_the_backups_of_0718e156_restore_every_node(tmp_path, shelf) -> None:

@@ -5,6 +5,7 @@ import json
 import os
 import re
 import shutil
+import signal
 import subprocess
 import time
 
@@ -127,3 +128,26 @@ def test_a_hub_whose_member_is_far_behind_is_not_ready_and_does_not_count_as_vot
 
     run("tc qdisc del dev near root")
     eventually(lambda: voting() == 3 and is_ready())
+
+
+def test_a_list_is_not_acknowledged_before_its_line_has_a_second_copy(start_far, federation):
+    """The list itself crosses the site's uplink in time, and its line of 0.8 MB then needs eight seconds more."""
+    hosts = [f"--host={name}={NEAR}" for name in ("site-2", "hub-1")]
+    net = federation(2, "--ids", "shared", "--lease", "30s", *hosts, f"--host=site-1={FAR}")
+    net.start("hub-1", "site-2")
+    start_far(net, "site-1")
+    ids = [f"P{number:08}" for number in range(50_000)]
+    net.persist("site-2", "/v1/erasure-lists?wait=complete", json={"patient_ids": ids})
+    eventually(lambda: net.call("site-1", "/v1/audit-trail").ok)
+    narrow = f"nsenter -t {net.processes['site-1'].pid} -n tc qdisc"
+    run(f"{narrow} add dev far root tbf rate 800kbit burst 16kb latency 200ms")
+    reply = net.call("site-1", "/v1/erasure-lists", json={"patient_ids": ids, "reference": "DSR-1"})
+    os.kill(net.processes["site-1"].pid, signal.SIGSTOP)
+    run(f"{narrow} del dev far root")
+    net.kill("site-1")
+    # A machine that is too busy may run out of time, and must then say so.
+    assert reply.status_code in (202, 503)
+    shutil.rmtree(net.folder / "site-1/data")
+    start_far(net, "site-1")
+    eventually(lambda: net.call("site-1", "/v1/audit-trail").ok)
+    assert reply.status_code == 503 or "DSR-1" in net.call("site-1", "/v1/audit-trail").text

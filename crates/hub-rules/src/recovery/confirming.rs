@@ -98,7 +98,11 @@ impl Held {
             return false;
         }
         let has_quorum = keeping.kept.covers(self.rests_on);
-        if !has_quorum && !is_own_quorum(state, self.site) {
+        // A newcomer that stored records before it was told that its disk is whole would meet a recovery
+        // like an emptied site, and have to write everything off.
+        let is_early =
+            self.report == Report::Decision && keeping.is_unvouched_newcomer(state, self.site);
+        if (!has_quorum || is_early) && !is_own_quorum(state, self.site) {
             return false;
         }
         // A site gets no receipt for a step, so even one that is its own quorum needs the page.

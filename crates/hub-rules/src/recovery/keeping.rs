@@ -181,6 +181,15 @@ impl Keeping {
         self.has_caught_up(state, site) || newcomer.is_some_and(is_not_needed)
     }
 
+    /// Whether `site` is a newcomer that cannot be told yet that its disk is whole.
+    pub(super) fn is_unvouched_newcomer(&self, state: &State, site: SiteId) -> bool {
+        let is_newcomer = self
+            .savers
+            .get(&site)
+            .is_some_and(|saver| saver.is_newcomer);
+        is_newcomer && !self.may_vouch_for_copies(state, site)
+    }
+
     /// Whether `site` is connected, has been heard lately, and saves the pages that it is sent.
     pub(crate) fn is_sound(&self, now: Millis, site: SiteId) -> bool {
         self.savers.get(&site).is_some_and(|saver| {

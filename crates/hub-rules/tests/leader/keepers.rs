@@ -365,6 +365,59 @@ fn a_newcomer_is_whole_before_it_has_the_copies_only_if_a_quorum_has_them_withou
 }
 
 #[test]
+fn a_newcomer_may_store_nothing_before_it_can_be_told_that_its_disk_is_whole() {
+    let mut script = Script::founded(3);
+    let ticket = crate::histories::invite(&mut script, 4);
+    crate::histories::join(&mut script, 4, &ticket);
+    script.hello(4, 0, None);
+    vouch(&mut script, 4, &[]);
+    script.pass(500, &[1, 2, 3, 4]);
+    assert_eq!(keepers(&script), sites(1..=4));
+    // The keepers have every head that a load needs, and lack only the copy of a request.
+    script.stalled.extend([2, 3, 4]);
+    assert_eq!(script.call(1, Call::erase([PATIENT])), None);
+    script.said.clear();
+    script.hello(4, 0, None);
+    assert_eq!(script.call(4, Call::CheckLoad(Vec::new())), None);
+    assert!(!script.said.contains(&(4, ToSite::Whole)));
+    script.stalled.clear();
+    (1..=4).for_each(|site| script.hello(site, 0, None));
+    assert_eq!(
+        script.call(4, Call::CheckLoad(Vec::new())),
+        Some(Reply::Done)
+    );
+    assert!(script.said.contains(&(4, ToSite::Whole)));
+}
+
+#[test]
+fn a_restored_site_assumes_a_loss_unless_every_quorum_has_a_site_that_was_not_restored() {
+    let past = Script::founded(5);
+    for (is_ledger_a_copy, restored, assumes_loss) in
+        [(true, 3, true), (true, 2, false), (false, 5, false)]
+    {
+        let mut script = Script::started(5, &past.entries, is_ledger_a_copy);
+        for site in 1..=5 {
+            let hello = hello_of(&past, site);
+            script.show(Hello {
+                may_have_forgotten: site <= restored,
+                witnessed: None,
+                ..hello
+            });
+        }
+        let state = script.hub.state();
+        assert!(!state.is_surveying());
+        for site in 1..=5 {
+            let is_stale = state.member(SiteId(site)).unwrap().trail.is_stale;
+            let expected = assumes_loss && site <= restored;
+            assert_eq!(
+                (state.has_unknown_loss(SiteId(site)), is_stale),
+                (expected, expected)
+            );
+        }
+    }
+}
+
+#[test]
 fn a_keeper_that_has_yet_to_catch_up_is_not_kept_waiting_as_a_spare() {
     let mut script = Script::founded(7);
     let patients = (0..=u8::MAX).map(|number| Pseudonym([number; 16]));

@@ -2,7 +2,7 @@
 
 use tamsin_protocol::holding::{Load, RowHash};
 use tamsin_protocol::*;
-use tamsin_site_rules::{Disk, Memory, Output, Recalled, Settings, Site};
+use tamsin_site_rules::{ClientRequest, Disk, Memory, Note, Output, Recalled, Settings, Site};
 
 use crate::real_site::consent;
 use crate::script::*;
@@ -122,6 +122,99 @@ fn a_removed_hospital_saves_that_it_lacks_a_stray_before_it_drops_them() {
         [("lost", PATIENT), ("dropped", PATIENT)]
     );
     assert!(site.records_missing());
+}
+
+#[test]
+fn a_returning_holder_saves_a_request_that_no_keeper_has_before_it_purges() {
+    let mut script = Script::founded(3);
+    script.enrol(HOLDER, PATIENT);
+    script.hub.disconnect(HOLDER.into());
+    script.stalled.extend(1..=3);
+    script.erase();
+    script.said.clear();
+    script.hello(HOLDER, 0, None);
+    let mut site = holder(&script, Memory::default());
+    site.greeted();
+    for (_, message) in script.said.drain(..).filter(|(to, _)| *to == HOLDER) {
+        site.receive(0, message, &WithThePatient);
+    }
+    let is_request = |note: &Note| matches!(note, Note::Receipt(it) if it.request().is_some());
+    let steps = site
+        .take_outputs()
+        .into_iter()
+        .filter_map(|output| match output {
+            Output::Save { notes, .. } if notes.iter().any(is_request) => Some("saved"),
+            Output::Erase { pseudonyms, .. } if pseudonyms == [PATIENT] => Some("purged"),
+            _ => None,
+        });
+    assert_eq!(Vec::from_iter(steps), ["saved", "purged"]);
+}
+
+/// Another row of the patient's, as this run would have stored it on an empty disk.
+fn rival_row(run: u64) -> Holding {
+    let after = &[RowHash {
+        stay: 1,
+        hour: 2,
+        hash: 2,
+    }];
+    let load = Load {
+        run,
+        after,
+        ..Load::default()
+    };
+    load.holding().0
+}
+
+#[test]
+fn a_load_that_another_machine_has_overtaken_is_not_acknowledged() {
+    for (stored, is_refused) in [(one_row(), false), (rival_row(2), true)] {
+        let mut site = welcomed(&mut confirmed(), &WithThePatient, |_| ());
+        let load = site.submit(0, ClientRequest::Confirm(vec![(PATIENT, stored)]));
+        site.advance(0, &WithThePatient);
+        site.receive(0, ToSite::Reply(load, Reply::Done), &WithThePatient);
+        let is_acknowledged =
+            |output: &Output| matches!(output, Output::Save { then: Some(_), .. });
+        assert_eq!(site.take_outputs().iter().any(is_acknowledged), !is_refused);
+    }
+}
+
+#[test]
+fn a_site_offers_nothing_while_it_cannot_compare_records_that_may_have_been_written_off() {
+    let (mut script, confirmed) = (Script::new(), one_row());
+    let write_off = Load {
+        run: 2,
+        confirmed: Some(confirmed),
+        write_off: true,
+        ..Load::default()
+    };
+    let seals = vec![(PATIENT, write_off.holding().0.seal(&SECRET))];
+    script.call(HOLDER, Call::Confirm(seals));
+    for has_failed in [false, true] {
+        let mut site = welcomed(&mut script, &WithThePatient, |_| ());
+        assert!(
+            site.take_outputs()
+                .iter()
+                .any(|it| matches!(it, Output::Compare(_)))
+        );
+        if has_failed {
+            assert_eq!(site.comparison_failed(&[PATIENT], &WithThePatient).len(), 1);
+        }
+        site.purged(0, Vec::new());
+        let contribution = Contribution {
+            manifest: Manifest::default(),
+            parts: Parts::default(),
+            base_parts: 0,
+            reprieved: Vec::new(),
+            report: None,
+        };
+        site.contributed(1, contribution.into());
+        site.advance(0, &WithThePatient);
+        let is_offer = |output: &Output| matches!(output, Output::Send(ToHub::Offer { .. }));
+        assert_eq!(site.take_outputs().iter().any(is_offer), !has_failed);
+        // The next session offers again.
+        site.compared(&[]);
+        assert_eq!(site.is_connected(), !has_failed);
+    }
 }
 
 /// Has the holder start with its operator's consent, and make so many calls at most. Returns whether
