@@ -17,9 +17,6 @@ def table_of(records: Any) -> Any:
 
     table = pyarrow.table(records)
     for index, field in enumerate(table.schema):
-        # Parquet has a period as a bare count since 1970, which a site would take for a number of hours.
-        if _heading(field.name) == "hour" and getattr(field.type, "extension_name", "") == "pandas.period":
-            raise TamsinError(f"column {field.name}: must be a whole number of hours, and not a period")
         # pyarrow can neither write nor select from the views in which Polars keeps text and categories.
         column = table.column(index)
         if pyarrow.types.is_dictionary(field.type) and pyarrow.types.is_string_view(field.type.value_type):
@@ -56,10 +53,19 @@ def _numbered_keys(table: Any, names: list[str]) -> Any:
 
     table = table.rename_columns([_heading(name) for name in table.column_names])
     try:
-        keys = {name: table[name].cast(pyarrow.large_string()) for name in names}
+        keys = {name: _as_text(table[name]) for name in names}
     except (KeyError, pyarrow.ArrowException):
         return None
     return pyarrow.table({**keys, "row": numpy.arange(len(table))})
+
+
+def _as_text(column: Any) -> Any:
+    """As a site reads it. Arrow would take a UUID's sixteen bytes for UTF-8."""
+    import pyarrow
+
+    if getattr(column.type, "extension_name", "") == "arrow.uuid":
+        return pyarrow.array((value and str(value) for value in column.to_pylist()), pyarrow.large_string())
+    return column.cast(pyarrow.large_string())
 
 
 def _heading(written: str) -> str:
