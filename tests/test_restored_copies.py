@@ -57,12 +57,17 @@ class Hospital:
         tamsin("recover", self.net.folder)
 
     def put_back(self, name: str | None, *folders: str) -> None:
+        # The hub keeps its stamp, as on a disk that is rolled back in place, and the mirror loses its log, as
+        # under an earlier release. Either would expose the loss, and the alarm for every patient would then
+        # hide what these tests ask of the records alone.
+        stamp, kept = self.net.folder / LEDGER / "stamp", self.net.folder / "stamp"
+        has_stamp = name and LEDGER in folders and stamp.exists() and stamp.rename(kept)
         for folder in folders:
             shutil.rmtree(self.net.folder / folder)
             if name:
                 shutil.copytree(self.backups / name / folder, self.net.folder / folder)
-        # As in an earlier release's mirror. Its log would expose the loss, and the alarm for every patient
-        # would then hide what these tests ask of the records alone.
+        if has_stamp:
+            kept.rename(stamp)
         shutil.rmtree(self.net.folder / MIRROR / "office/recovery-log", ignore_errors=True)
 
 

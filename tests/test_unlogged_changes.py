@@ -146,7 +146,7 @@ def test_no_erasure_follows_what_a_lost_call_has_taken_back(restored: Federation
 
 
 @pytest.mark.parametrize("release", RELEASES)
-def test_a_trail_that_shows_no_more_than_the_ledger_has_raises_no_alarm(restored: Federation) -> None:
+def test_a_trail_that_shows_no_more_than_the_ledger_has_halts_nobody(restored: Federation, release: str) -> None:
     for site in restored.sites:
         office = restored.folder / site / "data/office"
         shutil.rmtree(office / "recovery-log", ignore_errors=True)
@@ -155,7 +155,8 @@ def test_a_trail_that_shows_no_more_than_the_ledger_has_raises_no_alarm(restored
         shutil.move(restored.folder / "backup", office / "restored-1")
     restored.start().settle()
     assert reaching(restored, ["parted", "linked"]) == {"parted", "linked"}
-    assert not restored.persist("site-1", "/v1/status")["records_missing"]
+    # Every node is a copy, which only an upgrade excuses.
+    assert restored.persist("site-1", "/v1/status")["records_missing"] == (release == "this one")
 
 
 def lose(net: Federation, backups: Path, call: Callable[[], object]) -> dict[str, Any]:
