@@ -11,10 +11,24 @@ const ABSENT: u16 = 3;
 /// A hub has started on `entries`, and has listened for a whole lease to all sites but the third.
 pub fn started_without_a_site(entries: &[Entry], restored: bool) -> Script {
     let mut script = Script::started(3, entries, restored);
-    script.hello(HOLDER, 0, None);
-    script.hello(BYSTANDER, 0, None);
+    for site in [HOLDER, BYSTANDER] {
+        match restored {
+            true => greet_without_being_a_copy(&mut script, site),
+            false => script.hello(site, 0, None),
+        }
+    }
     script.pass(LEASE_MS + 500, &[]);
     script
+}
+
+/// `site` counts as no keeper, but its witness shows that it was not restored along with the hub.
+fn greet_without_being_a_copy(script: &mut Script, site: u16) {
+    script.show(Hello {
+        configuration: None,
+        recovering: false,
+        may_have_forgotten: true,
+        ..script.memory(site)
+    });
 }
 
 pub fn is_welcomed(script: &Script, site: u16) -> bool {
@@ -150,8 +164,8 @@ fn a_site_with_records_that_its_head_does_not_cover_is_not_taken_for_heard() {
         ..before.memory(ABSENT)
     };
     let mut in_time = Script::started(3, &before.entries, true);
-    in_time.hello(HOLDER, 0, None);
-    in_time.hello(BYSTANDER, 0, None);
+    greet_without_being_a_copy(&mut in_time, HOLDER);
+    greet_without_being_a_copy(&mut in_time, BYSTANDER);
     for mut script in [in_time, started_without_a_site(&before.entries, false)] {
         script.show(hello.clone());
         script.erase();

@@ -323,7 +323,7 @@ fn an_entry_that_cannot_be_synced_is_not_appended() {
     let (dir, _) = written(1);
     let archive = Archive::open(dir.path(), Role::Original).unwrap();
     // This file takes every write and fails every sync.
-    *locked(&archive.writer) = File::options().write(true).open("/dev/null").unwrap();
+    *locked(&archive.writer) = writer_of(File::options().write(true).open("/dev/null").unwrap());
     assert!(
         archive.append(archive.tip(), &entry(2)).is_err(),
         "appended without a sync"
