@@ -117,6 +117,15 @@ def test_a_backup_of_a_rotten_only_copy_fails_and_deletes_nothing(federation, sh
     expect_records(net, 16)
 
 
+def test_a_backup_fails_if_it_cannot_tell_what_lies_among_the_keys(federation, shelf) -> None:
+    folder = started(federation).folder / SITE
+    (folder / "dangling").symlink_to("nowhere")
+    assert attempt("backup", folder, shelf).returncode == 0
+    (folder / "unreadable.key").symlink_to("unreadable.key")
+    done = attempt("backup", folder, shelf)
+    assert done.returncode != 0 and "unreadable.key" in done.stderr
+
+
 def test_a_backup_mends_the_recovery_log_from_its_spare(federation, shelf) -> None:
     net = started(federation)
     ask(net, "DSR-1")

@@ -30,7 +30,7 @@ pub(crate) fn files_under(folder: &Path) -> Result<Vec<String>> {
     let mut files = Vec::new();
     for name in names_in(folder)? {
         let path = folder.join(&name);
-        if path.is_dir() {
+        if is_folder(&path)? {
             let inner = files_under(&path)?.into_iter();
             files.extend(inner.map(|inner| format!("{name}/{inner}")));
         } else {
@@ -47,7 +47,7 @@ pub(crate) fn length_of(file: &Path) -> Result<u64> {
 
 /// The length of a file, or of all the files under a folder.
 pub(crate) fn bytes_under(path: &Path) -> Result<u64> {
-    if !path.is_dir() {
+    if !is_folder(path)? {
         return length_of(path);
     }
     let files = files_under(path)?;
@@ -66,6 +66,16 @@ pub(crate) fn hash_of_start(file: &Path, length: u64) -> Result<Option<String>> 
 
 pub(crate) fn exists(path: &Path) -> Result<bool> {
     tamsin_files::exists(path).at(path)
+}
+
+/// Unlike [`Path::is_dir`], this fails if the disk cannot say.
+fn is_folder(path: &Path) -> Result<bool> {
+    Ok(if_present(fs::metadata(path).at(path))?.is_some_and(|it| it.is_dir()))
+}
+
+/// Unlike [`Path::is_file`], this fails if the disk cannot say.
+pub(crate) fn is_file(path: &Path) -> Result<bool> {
+    Ok(if_present(fs::metadata(path).at(path))?.is_some_and(|it| it.is_file()))
 }
 
 /// Makes a folder and its parents, for their owner alone.
@@ -109,7 +119,7 @@ pub(crate) fn copy(from: &Path, to: &Path) -> Result<()> {
 
 /// Removes a file or a whole folder, if it is there.
 pub(crate) fn remove(path: &Path) -> Result<()> {
-    let removed = match path.is_dir() {
+    let removed = match is_folder(path)? {
         true => fs::remove_dir_all(path),
         false => fs::remove_file(path),
     };

@@ -129,24 +129,27 @@ impl Plan {
     }
 
     /// Where a file of a backup of data is to be written. Nowhere if it is not wanted, or is there already.
-    pub(crate) fn target_of(&self, source: &Source, entry: &Entry) -> Option<PathBuf> {
+    pub(crate) fn target_of(&self, source: &Source, entry: &Entry) -> Result<Option<PathBuf>> {
         let same_path = self.folder.join(&entry.path);
-        let target = match layout::place_of(&entry.path, source.contents.label())? {
+        let Some(place) = layout::place_of(&entry.path, source.contents.label()) else {
+            return Ok(None);
+        };
+        let target = match place {
             Place::Trail(path) if source.with_trail => self.folder.join(path),
             // A surviving segment has had frames wiped and added since, or is damaged. Either it or the
             // backup's may have what the other lacks, so both stay, and the site chooses among their frames.
             Place::Segment if self.with_records => {
-                match same_path.exists() && !entry.is_within(&same_path) {
+                match files::exists(&same_path)? && !entry.is_within(&same_path) {
                     true => layout::second_name(&same_path, &entry.hash),
                     false => same_path,
                 }
             }
             Place::Lineage => same_path,
-            Place::IfMissing if !same_path.exists() => same_path,
+            Place::IfMissing if !files::exists(&same_path)? => same_path,
             Place::Ledger(path) => self.folder.join(UNPACKED_LEDGER).join(path),
-            _ => return None,
+            _ => return Ok(None),
         };
-        Some(target).filter(|target| !entry.is_within(target))
+        Ok(Some(target).filter(|target| !entry.is_within(target)))
     }
 
     /// Whether any records are among what is to be restored.
@@ -186,7 +189,7 @@ impl Plan {
         for source in &self.data {
             let entries = &source.contents.files;
             for entry in entries {
-                if let Some(target) = self.target_of(source, entry) {
+                if let Some(target) = self.target_of(source, entry)? {
                     *by_folder
                         .entry(files::parent_of(&target).into())
                         .or_default() += entry.length;
@@ -212,7 +215,7 @@ impl Plan {
 
 /// Nothing if the folder lacks a key or a setting that the node cannot start without.
 fn open_if_whole(folder: &Path) -> Result<Option<Node>> {
-    if !folder.join(SITE_SETTINGS).exists() && !folder.join(HUB_SETTINGS).exists() {
+    if !files::exists(&folder.join(SITE_SETTINGS))? && !files::exists(&folder.join(HUB_SETTINGS))? {
         return Ok(None);
     }
     match Node::open(folder) {
@@ -245,7 +248,8 @@ fn lock_out_node(folder: &Path) -> Result<Vec<File>> {
             shelf::node_name(folder)?
         ),
     };
-    locked.filter(|path| path.exists()).map(lock).collect()
+    let present = locked.filter(|path| !matches!(files::exists(path), Ok(false)));
+    present.map(lock).collect()
 }
 
 /// For a folder that lacks keys: the node's identity, whether it is a site, and the backup of its keys.

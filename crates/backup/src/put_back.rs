@@ -13,7 +13,7 @@ use std::time::SystemTime;
 use tamsin_node::{HUB_SETTINGS, MOUNTS_NOTE, Node, SITE_SETTINGS};
 
 use crate::archive::{self, Contents, Entry};
-use crate::error::{At, Error, Result};
+use crate::error::{At, Error, Result, if_present};
 use crate::layout::{
     self, AUDITS, DATA, LEDGER, LINEAGES, Place, RECORDS, STANDBY, STANDBY_HISTORY,
     UNPACKED_LEDGER, WORKERS,
@@ -151,7 +151,7 @@ impl Writer {
 
     fn add(&mut self, plan: &Plan, source: &Source) -> Result<()> {
         read_again(&source.contents, |entry, content| {
-            let Some(target) = plan.target_of(source, entry) else {
+            let Some(target) = plan.target_of(source, entry)? else {
                 return Ok(());
             };
             // The history of versions that the site has begun since follows the backup's.
@@ -251,8 +251,10 @@ impl Writer {
     }
 
     fn sync(&mut self) -> Result<()> {
-        let changed = std::mem::take(&mut self.changed).into_iter();
-        (changed.filter(|folder| folder.exists())).try_for_each(|folder| files::sync(&folder))
+        for folder in std::mem::take(&mut self.changed) {
+            if_present(files::sync(&folder))?;
+        }
+        Ok(())
     }
 }
 

@@ -219,7 +219,7 @@ impl Run<'_> {
         let secrets = files::names_in(&self.folder.join(FORMER_SECRETS))?.into_iter();
         let secrets = secrets.map(|name| format!("{FORMER_SECRETS}/{name}"));
         for name in files::names_in(self.folder)?.into_iter().chain(secrets) {
-            if name != STANDBY && self.folder.join(&name).is_file() {
+            if name != STANDBY && files::is_file(&self.folder.join(&name))? {
                 live::copy_unless_gone(self.folder, &self.staged.join("keys"), &name)?;
             }
         }

@@ -85,7 +85,8 @@ impl LogFolders {
         for entry in entries {
             let (path, name) = (entry.path(), entry.file_name().display().to_string());
             let is_log = name.starts_with(ADDED) || name == FOLDER;
-            if name.starts_with(RESTORED) && path.is_dir() && !marker.is_foreign(&path)? {
+            let is_restored = name.starts_with(RESTORED) && fs::metadata(&path)?.is_dir();
+            if is_restored && !marker.is_foreign(&path)? {
                 self.has_restored_trail = true;
                 self.gather(office, &path, marker)?;
             } else if is_log && folder != office {
