@@ -14,11 +14,14 @@ from typing import Any
 import pytest
 from archives import Unpacked, pack
 from federation import TAMSIN, Federation, eventually, tamsin
+from test_backups import lose_data
 from test_lost_requests import (
+    NUMBER,
     PAIR,
     add_trail,
     back_up,
     bearer,
+    chart,
     erasure_of,
     keep_trails,
     noted,
@@ -242,6 +245,26 @@ def test_a_dismissed_withdrawal_halts_nobody_at_the_next_restore(
     net.start("site-1")
     eventually(lambda: net.call("site-1", "/v1/audit-trail").ok or lost(net))
     assert not lost(net) and "tamsin recover" not in trouble(net)
+
+
+@pytest.mark.parametrize("is_site_restored", [False, True])
+def test_a_feeds_withdrawal_that_had_no_effect_is_not_listed_once_the_feed_has_sent_the_chart(
+    federation: Callable[..., Federation], tmp_path: Path, is_site_restored: bool
+) -> None:
+    net = federation(2, "--lease", "2s")
+    feed = bearer(net, "site-1", "feed", "load")
+    net.start().load("site-1", ["bystander"])
+    tamsin("systems", "declare", net.folder / "site-1", "national")
+    eventually(lambda: net.call("site-1", "/v1/charts", json=chart(1, numbers=[NUMBER])).ok)
+    net.persist("site-1", "/v1/links/withdraw", json={"links": [["patient", NUMBER]]}, headers=dict(feed))
+    net.persist("site-1", "/v1/charts", json=chart(2, numbers=[NUMBER], sex="female"), headers=dict(feed))
+    if is_site_restored:
+        net.kill("site-1")
+        for command in ("backup", "restore"):
+            tamsin(command, net.folder / "site-1", tmp_path / "shelf")
+    lose_data(net, "hub-1")
+    net.start("hub-1", *["site-1"] * is_site_restored)
+    assert confirm_all(net) == []
 
 
 def test_a_site_that_cannot_read_its_restored_trail_does_not_serve_and_nobody_follows_a_link(

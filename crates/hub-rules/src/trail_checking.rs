@@ -116,7 +116,12 @@ impl EntryBuilder<'_> {
                             && (other.state == LinkState::Withdrawn || is_same_list)
                             && other.position.time_ms() >= word.position.time_ms()
                     };
+                    // A chart's number belongs to whoever stated it last, so it may have been another's then.
+                    let is_restated = is_limited
+                        && word.state == LinkState::Carried
+                        && (pair.evidence()).any(|said| said.position.time_ms() >= line.at_ms);
                     word.position.time_ms() < line.at_ms
+                        && !is_restated
                         && !pair.words().iter().any(is_later_retraction)
                         && !pair.may_be_retracted(&word)
                         && self.may_cancel(sender, &word)

@@ -72,7 +72,10 @@ impl TrailCheck {
             Some(trail) if memory.checked_trail == Some(trail.earlier_lines) => {}
             Some(OpenedTrail {
                 has_lines: false, ..
-            }) => (self.earlier_lines, self.has_passed_before) = (0, true),
+            }) => {
+                (self.earlier_lines, self.has_passed_before) = (0, true);
+                self.scope = Some(TrailScope::Erasures);
+            }
             None if self.has_passed_before => {}
             _ => {
                 self.has_passed_before = false;
