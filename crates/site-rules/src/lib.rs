@@ -18,6 +18,7 @@ mod interface;
 mod leaving;
 mod memory;
 mod recovery;
+mod replacement;
 mod reports;
 mod reprieves;
 mod requests;
@@ -107,6 +108,7 @@ impl Site {
             unenrolling: Default::default(),
             losses_saved: true,
             comparisons: 0,
+            replacement: Default::default(),
             serving: Serving::default(),
             exchange: Exchange::default(),
             versions: Versions::default(),
@@ -253,6 +255,12 @@ impl Site {
             }
             (Link::Greeted, ToSite::Receipts(receipts)) => {
                 return self.expected_roster.receipts.extend(receipts);
+            }
+            (Link::Greeted, ToSite::Welcome(welcome))
+                if self.core.learns_of_replacement(&welcome) =>
+            {
+                self.core.outputs.push(Output::StartAgain);
+                Err(None)
             }
             (Link::Greeted, ToSite::Welcome(welcome)) => {
                 let expected = std::mem::take(&mut self.expected_roster);
