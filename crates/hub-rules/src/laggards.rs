@@ -161,8 +161,8 @@ impl Laggards {
     }
 
     fn has_owed_for(&self, state: &State, now: Millis, site: SiteId, for_ms: Millis) -> bool {
-        // Where members serve while retraining, a site may wait for them for half a lease before it signs.
-        let allowed_ms = match state.plans().serving.spec.serve_while_retraining_ms() {
+        // Where members have reprieves, a site may wait for their successors for half a lease before it signs.
+        let allowed_ms = match state.reprieves().duration_ms() {
             0 => 0,
             _ => state.lease_ms() / 2,
         };

@@ -15,7 +15,7 @@ use super::settings::{GRACE_MS, time_limit_ms, time_limit_under};
 /// A reprieve is ended early by this part of its duration at most.
 const EARLY_DIVISOR: Millis = 5;
 
-/// How long it can take under the strict rule until no lease covers an erased patient.
+/// How long it can take without a reprieve until no lease covers an erased patient.
 fn stopping_ms(state: &State) -> Millis {
     time_limit_ms(state) + state.longest_lease_ms()
 }

@@ -26,8 +26,6 @@ pub(super) struct SentVersions {
     under_way: VecDeque<(LogIndex, usize)>,
     /// The log index of the last that it has received.
     received: LogIndex,
-    /// When the oldest erasure was written that the next version is clean of, and the last was not.
-    pub(super) oldest_cleared_at: Option<tamsin_protocol::Millis>,
     /// Whether the site has been asked to leave its covers with the other hubs.
     pub(super) is_shelving: bool,
     /// While the site collects the covers of the last version, the one before that.

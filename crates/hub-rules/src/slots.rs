@@ -225,14 +225,19 @@ impl Slots {
         self.inherited_due_at = left_ms.map(|left_ms| now + left_ms);
     }
 
-    /// A holder has one lease in which to restart. After that, its erasures are fenced without it.
+    /// Under an approved duration a holder has one lease in which to restart. After that, its erasures are
+    /// fenced without it. A handover outlasts no restart, so it ends as soon as the holder is away.
     pub(super) fn end_reprieves_of_the_silent(&mut self, state: &State, now: Millis) {
         let heard_at = |site| {
             self.sites
                 .get(&site)
                 .map_or(0, |progress| progress.heard_at)
         };
-        let is_gone = |site| now >= heard_at(site) + state.lease_ms().max(GRACE_MS);
+        let patience_ms = match state.plans().serving.spec.serve_while_retraining_ms() {
+            0 => state.away_after_ms(),
+            _ => state.lease_ms(),
+        };
+        let is_gone = |site| now >= heard_at(site) + patience_ms.max(GRACE_MS);
         self.reprieves
             .end_where(now, |site| is_gone(site) || !state.belongs(site));
     }
@@ -620,16 +625,6 @@ impl Slots {
             let pending = &mut self.progress(site).pending;
             pending.retain(|erasure| erasure.log_index > through);
         }
-    }
-
-    /// When the oldest erasure was written that the newest publication is the first to be clean of.
-    /// Ask before [`Self::published`].
-    pub(super) fn oldest_cleared(&self, state: &State) -> Option<Millis> {
-        let cleared = state.members().filter_map(|(site, member)| {
-            let oldest = self.sites.get(&site)?.pending.front()?;
-            (oldest.log_index <= member.slot.clean_through).then_some(oldest.written_at)
-        });
-        cleared.min()
     }
 
     /// The publication is in the ledger. Returns how many bytes of it a site lacks that has the last.

@@ -21,6 +21,9 @@ pub enum Error {
          runs the older one"
     )]
     OtherMake,
+    /// A member's hospital has too few septic hours for it to have a standing.
+    #[error("its hospital has too few septic hours; check that the labels arrive there")]
+    TooLittleSepsis,
     /// Training failed and may be tried again.
     #[error("training failed: {0}")]
     Training(String),

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use tamsin_protocol::{Budget, Digest, Part, Parts, Score};
 use tamsin_records::Row;
 
-use crate::blend::Blending;
+use crate::blend::{Blending, SepsisSeen};
 use crate::ensemble::MemberStatus;
 use crate::{Error, Run, Stop};
 
@@ -94,6 +94,12 @@ pub trait Learner: Send + Sync {
         false
     }
 
+    /// Whether rows without a measurement have no say in whom such a shard holds out, or in its score.
+    /// Model specs of earlier releases let them, and keep their bits.
+    fn skips_unmeasured(&self) -> bool {
+        false
+    }
+
     /// Whether such a shard's member is [scored in its checkpoint](crate::worth::Scorecard) too. That takes
     /// a learner whose risks have the same bits on every processor.
     fn scores_its_member(&self) -> bool {
@@ -171,6 +177,11 @@ pub trait Tally: Send {
         None
     }
 
+    /// How much sepsis its shards have learned from. Only a base counts that.
+    fn sepsis_seen(&self) -> Option<SepsisSeen> {
+        None
+    }
+
     /// How many records the size of that noise goes by. `None` if it adds no noise.
     fn records(&self) -> Option<u64> {
         None
@@ -228,6 +239,17 @@ pub struct Combined {
 pub trait Combiner: Send {
     /// Combines the members.
     fn combine(&mut self, members: &Members) -> Combined;
+
+    /// The same for members over a base. `votes` has the part of its vote that this hospital keeps, and then
+    /// that of each other. Only an ensemble has a vote.
+    fn combine_with_votes(
+        &mut self,
+        members: &Members,
+        _votes: &[f64],
+        _base_has_seen_sepsis: bool,
+    ) -> Combined {
+        self.combine(members)
+    }
 
     /// A combiner that shares the members which the last call loaded, and leaves out all others
     /// unread. Unlike this one's, its result depends on that call. Only an ensemble has one.

@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::Manifest;
+
 /// How many members a hospital should have, how many it lacks, and how well they score.
 ///
 /// It depends on the hospital's history, so it is no part of any name or of the ledger. It decides only
@@ -19,9 +21,25 @@ pub struct MemberReport {
     pub records: u64,
     /// Its last score. Nothing if it has none for about as many records as it has now.
     pub score: Option<Score>,
+    /// Of how many in a hundred of its patients it has lost records, which have been neither sent again nor
+    /// written off. Its members and its base lack those.
+    pub percent_lost: u8,
 }
 
 impl MemberReport {
+    /// The report of a hospital whose model is a base alone.
+    pub fn without_members() -> Self {
+        Self {
+            slices: 1,
+            ..Self::default()
+        }
+    }
+
+    /// The share of its records that it still has.
+    pub fn share_kept(&self) -> f64 {
+        1.0 - f64::from(self.percent_lost) / 100.0
+    }
+
     /// The slices of all the members that are due.
     pub fn slices_due(&self) -> u32 {
         self.members_due * self.slices
@@ -30,8 +48,20 @@ impl MemberReport {
     /// Whether an honest site could state it.
     pub fn is_possible(&self) -> bool {
         self.slices > 0
+            && self.percent_lost <= 100
             && self.members_due.checked_mul(self.slices).is_some()
             && self.slices_lacking <= self.slices_due()
+    }
+}
+
+impl Manifest {
+    /// How many members it should have, and how many of their slices are out of service.
+    pub fn members_due(&self) -> (u32, u32) {
+        let heads = (0..).zip(&self.shards);
+        let due = heads.filter(|(shard, _)| self.trimmed.binary_search(shard).is_err());
+        due.fold((0, 0), |(members, lacking), (_, head)| {
+            (members + 1, lacking + self.slices - head.slices)
+        })
     }
 }
 

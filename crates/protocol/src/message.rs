@@ -497,9 +497,6 @@ pub enum ToSite {
     /// In place of a welcome: the ledger is halted, and no member's operator has consented to its
     /// recovery.
     AwaitingConsent,
-    /// The [`Self::Version`] that follows is clean of further erasures. So much is left of the
-    /// [handover](crate::handover) of the oldest.
-    Handover { left_ms: Millis },
     /// For the rest of the session, the site is to [shelve](ToHub::Shelve) its covers.
     UseShelves,
     /// Answers [`ToHub::Collect`] with as many as the hub has.

@@ -330,6 +330,8 @@ pub struct Contribution {
     pub reprieved: Vec<Pseudonym>,
     /// Why it lacks any members. Nothing if the model is a base alone.
     pub report: Option<MemberReport>,
+    /// Whether the hospital shares nothing that it learns, so that the report stays at home too.
+    pub is_withheld: bool,
 }
 
 /// The report tells of the site's history, so a twin's contribution is the same even with another.
@@ -341,6 +343,7 @@ impl PartialEq for Contribution {
             base_parts,
             reprieved,
             report: _,
+            is_withheld: _,
         } = self;
         (manifest, parts) == (&other.manifest, &other.parts)
             && (base_parts, reprieved) == (&other.base_parts, &other.reprieved)
@@ -372,6 +375,7 @@ impl Contribution {
             base_parts: 0,
             reprieved: Vec::new(),
             report: None,
+            is_withheld: false,
         }
     }
 }

@@ -76,6 +76,7 @@ pub(super) struct Core {
     /// The stays that the disk has yet to drop although their purge is attested, as after a restore.
     pub(super) returned_stays: BTreeSet<Pseudonym>,
     pub(super) records_missing: bool,
+    pub(super) handover: super::Handover,
     pub(super) hubs_voting: u32,
     pub(super) quotas_used_up: Vec<Quota>,
     pub(super) trouble: Option<Trouble>,

@@ -439,6 +439,14 @@ impl Holdings {
             .collect()
     }
 
+    /// Of how many in a hundred patients the disk lacks something. Pseudonyms are random, so the first
+    /// thousand stand for a large hospital.
+    pub(super) fn percent_lost(&self, disk: &dyn Disk) -> u8 {
+        let sample = || self.confirmed.keys().take(1_000);
+        let lost = sample().filter(|&&it| self.lacks(it, disk.holding(it)));
+        (100 * lost.count() / sample().count().max(1)) as u8
+    }
+
     /// The same patients, each with what was confirmed.
     pub(super) fn losses(&self, disk: &dyn Disk) -> Vec<(Pseudonym, Seal)> {
         let missing = self.missing(|pseudonym| disk.holding(pseudonym));

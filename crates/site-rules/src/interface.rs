@@ -176,8 +176,6 @@ pub enum Output {
     Erase {
         batch: u64,
         pseudonyms: Vec<Pseudonym>,
-        /// For so long the answer may wait for retrained members, in a [handover](tamsin_protocol::handover).
-        handover_ms: Millis,
     },
     /// Reads these patients' frames, and sets their rows against what was confirmed.
     /// [`Site::compared`] hears the result, even if the link has changed.
@@ -200,8 +198,6 @@ pub enum Output {
         members: Members,
         watermark: LogIndex,
         until: Millis,
-        /// Until then a version before `watermark` may go on serving, if this one lacks too many members.
-        handover_until: Millis,
     },
     /// Extends the lease of every installed version from `watermark` on.
     Extend { watermark: LogIndex, until: Millis },
@@ -334,3 +330,12 @@ pub enum Trouble {
 
 /// An error ends the session; with trouble, it also ends the lease.
 pub(super) type Verdict<T = ()> = Result<T, Option<Trouble>>;
+
+/// Whether the members that saw an erased patient are worth a [handover](tamsin_protocol::handover_ms).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Handover {
+    /// This hospital's members serve until their successors are trained.
+    pub of_own_members: bool,
+    /// The site keeps a version while the successors of the other hospitals' members travel.
+    pub awaits_others: bool,
+}

@@ -11,7 +11,6 @@ mod core;
 mod exchange;
 mod expected;
 mod expected_roster;
-mod handovers;
 mod holdings;
 mod interface;
 mod leaving;
@@ -46,7 +45,8 @@ use self::expected_roster::{Agenda, ExpectedRoster};
 use self::holdings::Holdings;
 use self::interface::Verdict;
 pub use self::interface::{
-    ClientRequest, Disk, Leaving, Outcome, Output, Recalled, Settings, TrailScope, Trouble,
+    ClientRequest, Disk, Handover, Leaving, Outcome, Output, Recalled, Settings, TrailScope,
+    Trouble,
 };
 pub use self::memory::{Memory, Note, Unwritten};
 use self::recovery::{History, Recovery};
@@ -124,6 +124,7 @@ impl Site {
             first_batch_to_offer: 0,
             returned_stays: Default::default(),
             records_missing: false,
+            handover: Handover::default(),
             hubs_voting: 0,
             quotas_used_up: Vec::new(),
             trouble: None,
@@ -577,6 +578,11 @@ impl Site {
     /// The length of a lease that the hospitals have agreed on, as this site has verified it.
     pub fn lease_ms(&self) -> Millis {
         self.core.lease_ms()
+    }
+
+    /// Says what the members in service are worth to the erasures that come from now on.
+    pub fn set_handover(&mut self, handover: Handover) {
+        self.core.handover = handover;
     }
 
     /// How many hubs were voting, as last heard.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tamsin_protocol::{MemberReport, Millis, Parcel, SiteId};
+use tamsin_protocol::{Manifest, MemberReport, Millis, Parcel, SiteId};
 
 /// A hospital has *stalled* if none of its missing members has arrived for this long.
 const STALL_MS: Millis = 10_000;
@@ -17,6 +17,8 @@ pub(super) struct Reports {
     pub(super) changes: ReportChanges,
     newest: BTreeMap<SiteId, MemberReport>,
     opened: BTreeMap<SiteId, MemberReport>,
+    /// The last that this site has made, in which it tells itself what it tells nobody else.
+    own: Option<MemberReport>,
     /// The hospitals of which members are missing, each with when it stalls. Nothing if it has.
     stalls_at: BTreeMap<SiteId, Option<Millis>>,
 }
@@ -62,14 +64,65 @@ impl Reports {
         times.filter_map(|at| at.take_if(|at| now >= *at)).count() > 0
     }
 
-    /// Those of the opened version.
-    pub(super) fn in_force(&self) -> BTreeMap<SiteId, MemberReport> {
-        self.opened.clone()
+    /// Returns whether that changes what is in force although no version will say so.
+    pub(super) fn note_own(&mut self, report: Option<MemberReport>, is_withheld: bool) -> bool {
+        std::mem::replace(&mut self.own, report) != self.own && is_withheld
+    }
+
+    /// Those of the opened version. A site that has told the others nothing goes by its own last report, and
+    /// lacks all its members unless the version has its contribution, which has this `manifest`.
+    pub(super) fn in_force(
+        &self,
+        site: SiteId,
+        manifest: Option<&Manifest>,
+    ) -> BTreeMap<SiteId, MemberReport> {
+        let mut reports = self.opened.clone();
+        if let Some(own) = self.own.clone().filter(|_| !reports.contains_key(&site)) {
+            let lacking = |manifest: &Manifest| manifest.members_due().1.min(own.slices_due());
+            let slices_lacking = manifest.map_or(own.slices_due(), lacking);
+            let report = MemberReport {
+                slices_lacking,
+                ..own
+            };
+            reports.insert(site, report);
+        }
+        reports
     }
 
     pub(super) fn stalled(&self) -> BTreeSet<SiteId> {
         let stalled = self.stalls_at.iter().filter(|(_, at)| at.is_none());
         stalled.map(|(&site, _)| site).collect()
+    }
+}
+
+/// While records are missing, the site counts them again this often.
+const COUNT_EVERY_MS: Millis = 1_000;
+
+/// What this site's reports say of the records that it has lost.
+#[derive(Default)]
+pub(super) struct StatedLoss {
+    percent: u8,
+    count_at: Millis,
+}
+
+impl StatedLoss {
+    /// Has them counted if that is due, and returns whether the next report would differ from the last.
+    pub(super) fn follow(&mut self, now: Millis, is_missing: bool, count: impl Fn() -> u8) -> bool {
+        let before = self.percent;
+        if !is_missing {
+            *self = Self::default();
+        } else if now >= self.count_at {
+            (self.percent, self.count_at) = (count(), now + COUNT_EVERY_MS);
+        }
+        self.percent != before
+    }
+
+    pub(super) fn add_to(&self, report: Option<MemberReport>) -> Option<MemberReport> {
+        let report = report.or_else(|| (self.percent > 0).then(MemberReport::without_members))?;
+        Some(MemberReport {
+            percent_lost: self.percent,
+            ..report
+        })
     }
 }
 

@@ -47,7 +47,6 @@ impl Serving {
         version: Version,
         members: Members,
         watermark: LogIndex,
-        handover_until: Millis,
     ) {
         self.newest = Some(version.log_index);
         self.newest_until = self.leased_until;
@@ -57,7 +56,6 @@ impl Serving {
             members,
             watermark,
             until: self.leased_until,
-            handover_until,
         });
     }
 
@@ -123,10 +121,6 @@ impl Serving {
 
     pub(super) fn has_left(&self, watermark: LogIndex) -> bool {
         self.in_use.iter().all(|&log_index| log_index >= watermark)
-    }
-
-    pub(super) fn oldest_in_use(&self) -> Option<LogIndex> {
-        self.in_use.iter().copied().min()
     }
 
     pub(super) fn newest(&self) -> Option<LogIndex> {

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use tamsin_protocol::handover::handover_ms;
 use tamsin_protocol::{
     Attestation, CALL_PATIENTS_MAX, Call, CallId, Claim, Contribution, Digest, LogIndex, Millis,
     Pseudonym, Purge, Receipt, Reply, RosterSignature, Seal, SignedHead, ToHub, ToSite,
@@ -16,6 +15,7 @@ use super::core::Core;
 use super::holdings::CatchUp;
 use super::interface::{Disk, Output, Recalled, Trouble, Verdict};
 use super::recovery::{History, Restoring};
+use super::reports::StatedLoss;
 use super::reprieves::Reprieves;
 
 /// How long a purge waits for its retraining, so that one signature can cover both. A learner that
@@ -63,6 +63,7 @@ pub(super) struct Session {
     /// covers. Nothing from an older batch can be offered.
     batches: VecDeque<(u64, LogIndex)>,
     reprieves: Reprieves,
+    losses: StatedLoss,
     /// Whether the leader has asked it to leave its covers with the other hubs.
     is_shelving: bool,
     pub(super) collecting: Collecting,
@@ -114,6 +115,7 @@ impl Session {
             consented_after: None,
             batches: VecDeque::new(),
             reprieves: Reprieves::default(),
+            losses: StatedLoss::default(),
             is_shelving: false,
             collecting: Collecting::default(),
             unsent_offer: None,
@@ -133,7 +135,9 @@ impl Session {
             Output::AttestedEarlier(catch_up.attested),
         ]);
         core.reset_set_aside(set_aside, &catch_up.to_erase);
-        session.reprieves.welcome(reprieves);
+        if session.wants_reprieves(core) {
+            session.reprieves.welcome(reprieves);
+        }
         session.batch(core, last_erasure, catch_up.to_erase);
         if removed {
             session.leave(core);
@@ -173,8 +177,7 @@ impl Session {
                 return self.history.extend(core, head, &proof);
             }
             ToSite::Grant { .. } | ToSite::Keys(_) | ToSite::Version { .. } if self.removed => {}
-            ToSite::Pieces(_) | ToSite::MemberReports(_) | ToSite::Handover { .. }
-                if self.removed => {}
+            ToSite::Pieces(_) | ToSite::MemberReports(_) if self.removed => {}
             // Only the site knows whether its disk is fit to serve, and it says so by asking.
             ToSite::Grant { asked_at, .. } if Some(asked_at) > self.asked_at => return Err(None),
             ToSite::Grant {
@@ -216,6 +219,7 @@ impl Session {
                 requests,
             } => self.erase(core, log_index, requests),
             ToSite::SetAside(changes) => core.change_set_aside(changes),
+            ToSite::Reprieves(_) if !self.wants_reprieves(core) => {}
             ToSite::Reprieves(reprieves) => {
                 for reprieve in reprieves {
                     self.reprieves.add(reprieve, self.last_erasure());
@@ -256,7 +260,6 @@ impl Session {
                 self.follow_versions(core, now)?;
                 core.versions.learn(&core.settings, copies);
             }
-            ToSite::Handover { left_ms } => core.versions.handovers.announce(now, left_ms),
             ToSite::MemberReports(reports) => core.versions.receive_reports(reports),
             ToSite::Version {
                 version,
@@ -329,12 +332,7 @@ impl Session {
         // the records are gone, so they go ahead of the batch.
         core.save_receipts(requests);
         core.save_confirmed(pseudonyms.iter().copied());
-        // Only these erasures are known to be new. Those of a welcome may have had their time.
-        let handover_ms = match self.allows_reprieves() {
-            true => 0,
-            false => handover_ms(core.lease_ms()),
-        };
-        self.batch_with_handover(core, log_index, pseudonyms, handover_ms);
+        self.batch(core, log_index, pseudonyms);
     }
 
     /// Purges whatever the disk has of these erased patients and stays, although no hub has asked for that.
@@ -367,6 +365,11 @@ impl Session {
             self.send_requests(core, now);
         }
         self.look_for_losses(core, disk);
+        let count = || core.holdings.percent_lost(disk);
+        if self.losses.follow(now, core.records_missing, count) && self.latest.is_some() {
+            // The answer to a batch is an offer, which has the new report.
+            self.batch(core, self.last_erasure(), Vec::new());
+        }
         self.end_overdue_reprieves(core, now);
         if core.caught_up {
             self.send_offer(core);
@@ -419,7 +422,9 @@ impl Session {
                 .open(now, settings, &others, offers, last_erasure)?;
         }
         let (site, watermark) = (core.settings.incarnation.site, self.head().watermark);
-        let reserve_ms = match self.allows_reprieves() {
+        let awaits_members = self.serves_while_retraining()
+            || (self.allows_reprieves() && core.handover.awaits_others);
+        let reserve_ms = match awaits_members {
             true => core.lease_ms() / 2,
             false => Millis::MAX,
         };
@@ -525,7 +530,7 @@ impl Session {
     }
 
     fn end_overdue_reprieves(&mut self, core: &mut Core, now: Millis) {
-        let duration_ms = self.plans.serving.spec.serve_while_retraining_ms();
+        let duration_ms = self.plans.serving.spec.reprieve_ms(core.lease_ms());
         // This leaves time for a version without the members, but less than a leader leaves.
         let limit_ms = duration_ms - core.lease_ms().min(duration_ms / 10);
         if self
@@ -536,22 +541,21 @@ impl Session {
         }
     }
 
-    /// Whether the hospitals have approved reprieves. If not, no hub can give one.
+    /// Whether the model has members over a base. If not, no hub can give a reprieve.
     fn allows_reprieves(&self) -> bool {
+        self.plans.serving.spec.base.is_some()
+    }
+
+    fn serves_while_retraining(&self) -> bool {
         self.plans.serving.spec.serve_while_retraining_ms() > 0
     }
 
-    fn batch(&mut self, core: &mut Core, last_erasure: LogIndex, pseudonyms: Vec<Pseudonym>) {
-        self.batch_with_handover(core, last_erasure, pseudonyms, 0);
+    /// A reprieve puts off the purge and the fence, so a mere handover is taken only where it gains something.
+    fn wants_reprieves(&self, core: &Core) -> bool {
+        self.serves_while_retraining() || core.handover.of_own_members
     }
 
-    fn batch_with_handover(
-        &mut self,
-        core: &mut Core,
-        last_erasure: LogIndex,
-        pseudonyms: Vec<Pseudonym>,
-        handover_ms: Millis,
-    ) {
+    fn batch(&mut self, core: &mut Core, last_erasure: LogIndex, pseudonyms: Vec<Pseudonym>) {
         if !self.allows_reprieves() || core.is_removed() {
             self.reprieves.end_through(LogIndex::MAX);
         }
@@ -562,7 +566,6 @@ impl Session {
         core.outputs.push(Output::Erase {
             batch: core.last_batch,
             pseudonyms,
-            handover_ms,
         });
     }
 
@@ -605,9 +608,11 @@ impl Session {
                 return;
             };
             self.reprieves.end_through(applied);
-            if let Some(report) = &contribution.report {
-                core.send(ToHub::MemberReport(report.clone()));
+            let report = self.losses.add_to(contribution.report.clone());
+            if let Some(report) = report.clone().filter(|_| !contribution.is_withheld) {
+                core.send(ToHub::MemberReport(report));
             }
+            (core.versions).note_own_report(report, contribution.is_withheld);
             let exchange = &mut core.exchange;
             let messages =
                 exchange.offer(&core.settings, others, (applied, taken_in), contribution);

@@ -3,7 +3,7 @@
 //! A version brings its bases along, so it can serve as soon as it has arrived. If an erasure needs it,
 //! it is installed at once, with the members that are at hand, and again as more of them arrive.
 //!
-//! Where members serve while retraining, every replacement comes in such a version. That one may wait
+//! Where members have reprieves, every replacement comes in such a version. That one may wait
 //! for its members too, on what is left of the old version's lease. The fence waits with it.
 
 use std::collections::BTreeMap;
@@ -12,12 +12,11 @@ use std::sync::Arc;
 use ed25519_dalek::VerifyingKey;
 use tamsin_protocol::sealing::{Covers, KeyCopy, Keyring, Members, Opener, Unopened};
 use tamsin_protocol::{
-    Digest, Fetch, Fetcher, LogIndex, Millis, Piece, Presence, SiteId, SlotUpdate, Version,
-    VersionUpdate,
+    Digest, Fetch, Fetcher, LogIndex, MemberReport, Millis, Piece, Presence, SiteId, SlotUpdate,
+    Version, VersionUpdate,
 };
 
 use super::exchange::Exchange;
-use super::handovers::Handovers;
 use super::interface::{Output, Settings, Trouble, Verdict};
 use super::reports::{ReportChanges, Reports};
 use super::serving::Serving;
@@ -36,7 +35,6 @@ pub(super) struct Versions {
     fetcher: Fetcher,
     /// The hospitals in the version that was last installed, and how many parts it had of the others.
     installed: (Vec<SiteId>, usize),
-    pub(super) handovers: Handovers,
     session: ThisSession,
 }
 
@@ -65,7 +63,6 @@ impl Versions {
     pub(super) fn begin_session(&mut self) {
         self.session = ThisSession::default();
         self.fetcher.begin_session();
-        self.handovers.begin_session();
     }
 
     /// See [`ToHub::Holds`](tamsin_protocol::ToHub::Holds).
@@ -97,6 +94,13 @@ impl Versions {
     /// Takes the reports of the version that follows.
     pub(super) fn receive_reports(&mut self, changes: ReportChanges) {
         self.session.reports.changes = changes;
+    }
+
+    /// Takes the report of this site's newest offer, which `is_withheld` if no version will bring it.
+    pub(super) fn note_own_report(&mut self, report: Option<MemberReport>, is_withheld: bool) {
+        if self.session.reports.note_own(report, is_withheld) && self.session.opened.is_some() {
+            self.note_news(self.session.waiting_since.unwrap_or(0));
+        }
     }
 
     /// Takes a version that is known to be in the ledger, and that encloses its covers.
@@ -131,7 +135,6 @@ impl Versions {
         self.covers.retain(|site, _| all.contains_key(site));
         let is_in_version = |site: &SiteId| self.covers.contains_key(site);
         self.session.reports.take_changes(is_in_version);
-        self.handovers.receive(update.log_index);
         self.session.unopened = Some(Version {
             log_index: update.log_index,
             name: update.name,
@@ -202,7 +205,8 @@ impl Versions {
             return;
         }
         let version = version.clone();
-        members.reports = session.reports.in_force();
+        let manifest = members.own.as_ref().map(|own| &own.manifest);
+        members.reports = session.reports.in_force(site, manifest);
         members.stalled = session.reports.stalled();
         let mut contributions = members.contributions.iter().copied();
         let hospitals = contributions.clone().map(|(maker, _)| maker);
@@ -210,8 +214,7 @@ impl Versions {
         let own = contributions.find(|&(maker, _)| maker == site);
         self.session.included = own.map(|(_, name)| name);
         self.session.waiting_since = None;
-        let handover_until = self.handovers.until(serving.oldest_in_use());
-        serving.install(outputs, version, members, watermark, handover_until);
+        serving.install(outputs, version, members, watermark);
     }
 
     /// What to ask the leader for now, if anything.

@@ -275,10 +275,10 @@ impl Combining {
                     .share_serving
                     .take_if(|_| makeup == Makeup::MembersAlone);
             }
-            hospitals.push((
-                presence,
-                seatings.remove(&presence.site).unwrap_or_default(),
-            ));
+            let mut seating = seatings.remove(&presence.site).unwrap_or_default();
+            let report = members.reports.get(&presence.site);
+            seating.share_lost = report.map_or(0.0, |report| 1.0 - report.share_kept());
+            hospitals.push((presence, seating));
         }
         let mut extent = Extent::new(&hospitals, makeup, self.min_share);
         if makeup != Makeup::BaseAlone {

@@ -171,6 +171,7 @@ impl Driver {
         loop {
             _ = timeout(TICK, inbox.recv_many(&mut batch, BATCH_INPUTS)).await;
             self.look_for_clock_leap();
+            self.rules.set_handover(self.serving.handover());
             for input in batch.drain(..) {
                 self.handle(input);
                 self.carry_out();
@@ -402,17 +403,7 @@ impl Driver {
                     self.plans = Some(plans);
                     self.follow();
                 }
-                Output::Erase {
-                    batch,
-                    pseudonyms,
-                    handover_ms,
-                } => {
-                    let handover = match self.serving.needs_members() {
-                        true => Duration::from_millis(handover_ms),
-                        false => Duration::ZERO,
-                    };
-                    (self.disk.engine).erase_with_handover(batch, pseudonyms, handover);
-                }
+                Output::Erase { batch, pseudonyms } => self.disk.engine.erase(batch, pseudonyms),
                 Output::Compare(patients) => drop(self.compare(patients)),
                 Output::SetAside(changes) => self.disk.engine.set_aside(changes),
                 Output::Reprieve(patients) => self.disk.engine.reprieve(patients),
@@ -423,19 +414,12 @@ impl Driver {
                     members,
                     watermark,
                     until,
-                    handover_until,
                 } => {
                     timeline::reached("installing", version.log_index);
                     _ = (self.served_log).try_send(Lineage::of(version.name, &members));
                     let plan = self.begin_serving(version.spec);
-                    self.installer.install(
-                        version,
-                        members,
-                        plan,
-                        watermark,
-                        until,
-                        handover_until,
-                    );
+                    self.installer
+                        .install(version, members, plan, watermark, until);
                 }
                 Output::Extend { watermark, until } => self.installer.extend(watermark, until),
                 Output::Withdraw => self.installer.withdraw(),

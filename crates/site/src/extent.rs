@@ -4,6 +4,7 @@
 //! not serve, and then those that gave no probability for the hour in question.
 
 use tamsin_protocol::Presence;
+use tamsin_site_rules::Handover;
 
 use crate::error::Error;
 use crate::shortfall::{Seating, Shortfall};
@@ -70,21 +71,24 @@ impl Extent {
                 (Makeup::BaseAlone, _) => f64::from(!seating.is_refused),
                 (Makeup::MembersAlone, sent) => f64::from(seating.served) / f64::from(sent.max(1)),
             };
-            shares.extend(presence.share_serving.map(|share| share * kept));
+            let not_lost = 1.0 - seating.share_lost;
+            shares.extend(presence.share_serving.map(|share| share * kept * not_lost));
             let sent_none = seating.served + seating.left_out == 0 && !seating.is_refused;
             let lacks_none = presence.share_serving.is_none()
-                || presence.shards_serving == presence.shards_total;
+                || presence.shards_total == 0
+                || (presence.shards_serving == presence.shards_total && not_lost == 1.0);
             if sent_none && lacks_none && makeup != Makeup::BaseAlone {
                 // The hospital has no records or does not contribute, so its shards are no part of the model.
                 continue;
             }
-            extent.lacks_slices |= presence.share_serving.is_some_and(|share| share < 1.0);
+            extent.lacks_slices |= (presence.share_serving).is_some_and(|it| it * not_lost < 1.0);
             let serving = match seating.is_refused {
                 true => 0,
                 false => presence.shards_serving.saturating_sub(seating.left_out),
             };
             if presence.share_serving.is_some() {
-                shares_over_base.push(f64::from(serving) / f64::from(presence.shards_total.max(1)));
+                let share = f64::from(serving) / f64::from(presence.shards_total.max(1));
+                shares_over_base.push(share * not_lost);
             }
             extent.shards_serving = extent.shards_serving.saturating_add(serving);
             extent.shards_total = extent.shards_total.saturating_add(presence.shards_total);
@@ -128,20 +132,22 @@ impl Extent {
         Ok(self)
     }
 
-    /// Refuses while the members that it lacks are worth over a point, unless the site has set
-    /// `min_serving_share`.
+    /// Refuses while it lacks members that can matter, unless the site has set `min_serving_share`.
     pub(crate) fn require_members(self) -> Result<(), Error> {
         let shortfall = self.shortfall.filter(|_| self.min_share.is_none());
         shortfall.map_or(Ok(()), Shortfall::require_slight)
     }
 
-    /// Whether the site would refuse predictions if all the members were out.
-    pub(crate) fn needs_members(self) -> bool {
-        self.shortfall
-            .is_some_and(|shortfall| match self.min_share {
-                Some(min_share) => min_share > 0.0,
-                None => shortfall.worth.at_most > tamsin_learn::worth::POINTS_ALLOWED,
-            })
+    /// A site that can do without the members still hands over those that it shares with the others.
+    pub(crate) fn handover(self) -> Handover {
+        let Some(shortfall) = self.shortfall else {
+            return Handover::default();
+        };
+        let is_needed = (self.min_share).map_or(shortfall.is_worth_a_handover, |it| it > 0.0);
+        Handover {
+            of_own_members: is_needed || (shortfall.are_shared && shortfall.is_worth_a_handover),
+            awaits_others: is_needed,
+        }
     }
 
     /// Whether enough of the model is missing that a risk must say so. Without a base, any is.
@@ -179,7 +185,7 @@ mod tests {
                 is_refused,
                 served,
                 left_out,
-                missing: 0,
+                ..Seating::default()
             },
         )
     }

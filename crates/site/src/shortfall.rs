@@ -1,11 +1,11 @@
-//! Refuses predictions while the members that this site lacks are worth over a point of AUROC.
+//! Refuses predictions while this site lacks members that can matter.
 //!
-//! [`Worth`] is the rule. This gives it the hospitals' reports, and words its refusal.
+//! [`Lineup`] is the rule. This gives it the hospitals' reports, and words its refusal.
 
 use tamsin_learn::Learner;
-use tamsin_learn::worth::{Hospital, Worth};
+use tamsin_learn::worth::{Hospital, Lineup, SHARE_LACKING_MAX, Worth};
 use tamsin_protocol::sealing::Members;
-use tamsin_protocol::{Presence, SiteId};
+use tamsin_protocol::{MemberReport, Presence, SiteId};
 
 use crate::error::Error;
 
@@ -18,65 +18,133 @@ pub(crate) struct Seating {
     pub(crate) left_out: u32,
     /// Those of them that are left out only because they have yet to arrive.
     pub(crate) missing: u32,
+    /// The share of its records that it has lost. Its base and its members lack those.
+    pub(crate) share_lost: f64,
 }
 
-/// What the members that a site lacks are worth, and whose they are.
+/// What follows from the members that a site lacks, and whose they are.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Shortfall {
     pub(crate) worth: Worth,
+    allows_answers: bool,
+    pub(crate) is_worth_a_handover: bool,
+    pub(crate) are_shared: bool,
     fewest_at: SiteId,
+    /// Whether that hospital has lost records.
+    is_of_lost_records: bool,
 }
 
 impl Shortfall {
-    /// Among the hospitals that the version has, so one that is unreachable is not awaited. A member that
-    /// is trimmed, or left out as unsound, is not lacking, since a full retrain would not have it either.
+    /// Among the hospitals that the version has, so another that is unreachable is not awaited. The site's
+    /// own always counts. A member that is trimmed, or left out as unsound, is not lacking, since a full
+    /// retrain would not have it either.
     pub(crate) fn of(
         own: SiteId,
         hospitals: &[(Presence, Seating)],
         members: &Members,
         learner: &dyn Learner,
     ) -> Option<Self> {
-        let stated = |&(Presence { site, .. }, seating): &(Presence, Seating)| {
-            let report = members.reports.get(&site)?;
-            let counts = !seating.is_refused && report.members_due > 0 && report.records > 0;
-            let untrained = f64::from(report.slices_lacking) / f64::from(report.slices_due());
-            let on_their_way = f64::from(seating.missing) / f64::from(report.members_due);
-            let lacking = (untrained + on_their_way).min(1.0);
-            let hospital = Hospital {
-                is_own: site == own,
-                records: report.records,
-                members: report.members_due,
-                lacking,
-                stalled: on_their_way.min(lacking) * f64::from(members.stalled.contains(&site)),
-                score: report.score,
+        let blending = learner.blending();
+        let sizes = members.reports.values().filter_map(whole_records);
+        let mut sizes = Vec::from_iter(sizes.filter(|&records| records > 0));
+        sizes.sort_unstable();
+        // A hospital that cannot say how large it is counts as a typical one, or as well fed if none can.
+        let typical = sizes.get(sizes.len() / 2).filter(|_| blending.shared);
+        let typical = typical.copied().unwrap_or(blending.full_at_records);
+        let stated = |&(presence, seating): &(Presence, Seating)| {
+            let (site, has_patients) = (presence.site, presence.share_serving.is_some());
+            let hospital = match members.reports.get(&site) {
+                Some(report) => {
+                    let is_stalled = members.stalled.contains(&site);
+                    reported(report, seating, is_stalled, typical)?
+                }
+                None if site == own && has_patients && members.own.is_none() => Hospital {
+                    is_own: true,
+                    records: typical,
+                    members: 1,
+                    lacking: 1.0,
+                    stalled: 0.0,
+                    score: None,
+                },
+                None => return None,
             };
-            counts.then_some((site, hospital))
+            let is_own = site == own;
+            Some((site, Hospital { is_own, ..hospital }))
         };
         let (sites, hospitals): (Vec<_>, Vec<_>) = hospitals.iter().filter_map(stated).unzip();
-        let blending = learner.blending();
         let records_lacking = |it: &Hospital| it.records as f64 * it.lacking;
         let (fewest_at, _) = std::iter::zip(sites, &hospitals)
             .filter(|(_, it)| blending.shared || it.is_own)
             .max_by(|one, other| records_lacking(one.1).total_cmp(&records_lacking(other.1)))?;
-        let worth = Worth::of(&hospitals, blending, learner.base().is_some());
-        Some(Self { worth, fewest_at })
+        let (in_version, has_base) = (1 + members.others.len(), learner.base().is_some());
+        let lineup = Lineup::of(&hospitals, in_version, blending, has_base);
+        Some(Self {
+            worth: lineup.worth(),
+            allows_answers: lineup.allows_answers(),
+            is_worth_a_handover: lineup.is_worth_a_handover(),
+            are_shared: blending.shared,
+            fewest_at,
+            is_of_lost_records: (members.reports.get(&fewest_at))
+                .is_some_and(|report| report.percent_lost > 0),
+        })
     }
 
     pub(crate) fn require_slight(self) -> Result<(), Error> {
-        let Self { worth, fewest_at } = self;
-        if worth.allows_answers() {
+        if self.allows_answers {
             return Ok(());
         }
-        let cost = match worth.measured {
-            Some(_) => format!("Answering without them could cost {:.1} points of AUROC", worth.lacking),
-            None => "Nobody has measured what they add, so over a tenth of them count as over a point of AUROC".into(),
+        let fewest_at = self.fewest_at;
+        let (cause, remedy) = match self.is_of_lost_records {
+            true => (
+                format!("since {fewest_at} has lost records"),
+                "That ends once they are sent again or written off",
+            ),
+            false => (
+                format!(
+                    "while the rest are being trained or on their way; {fewest_at} has the fewest"
+                ),
+                "To keep members through erasures, the hospitals can approve `--serve-while-retraining`",
+            ),
         };
         Err(Error::unavailable(format!(
-            "too little of the model is serving: {:.1}% of its members, while the rest are being \
-             trained or on their way; {fewest_at} has the fewest. {cost}. To answer all the same, set \
-             `min_serving_share = 0` in site.toml. To keep members through erasures, the hospitals can \
-             approve `--serve-while-retraining`",
-            100.0 * (1.0 - worth.share_lacking)
+            "too little of the model is serving: {:.1}% of its members, {cause}. Answering without them \
+             could cost over a point of AUROC. {remedy}. To answer all the same, set \
+             `min_serving_share = 0` in site.toml",
+            100.0 * (1.0 - self.worth.share_lacking)
         )))
     }
+}
+
+/// How many records a hospital had before it lost any. Nothing if too few are left to tell.
+fn whole_records(report: &MemberReport) -> Option<u64> {
+    let kept = report.share_kept();
+    (kept >= SHARE_LACKING_MAX).then(|| (report.records as f64 / kept) as u64)
+}
+
+/// Another hospital's members by its report, unless it has none that this site would serve.
+fn reported(
+    report: &MemberReport,
+    seating: Seating,
+    is_stalled: bool,
+    typical_records: u64,
+) -> Option<Hospital> {
+    let records = whole_records(report).unwrap_or(typical_records);
+    let are_all_left_out =
+        seating.left_out - seating.missing >= report.members_due && report.percent_lost == 0;
+    if seating.is_refused || are_all_left_out || report.members_due == 0 || records == 0 {
+        return None;
+    }
+    let untrained = f64::from(report.slices_lacking) / f64::from(report.slices_due());
+    let on_their_way = f64::from(seating.missing) / f64::from(report.members_due);
+    let lost = 1.0 - report.share_kept();
+    let lacking = (untrained + on_their_way + lost).min(1.0);
+    Some(Hospital {
+        is_own: false,
+        records,
+        members: report.members_due,
+        lacking,
+        stalled: on_their_way.min(lacking) * f64::from(is_stalled),
+        // A score of what is left says nothing of what was lost.
+        score: report.score.filter(|_| lost <= SHARE_LACKING_MAX),
+    })
 }

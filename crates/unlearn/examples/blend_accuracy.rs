@@ -136,6 +136,7 @@ fn contribute(learner: &dyn Learner, stays: &Stays, seed: Seed) -> Result<[Parts
         let (base, members) = (base.clone(), tally.parts(seed));
         Bundle {
             score: None,
+            scarcity: None,
             base,
             members,
             shards,

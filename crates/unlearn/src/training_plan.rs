@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use tamsin_learn::blend::Bundle;
+use tamsin_learn::blend::{Bundle, Scarcity, SepsisSeen};
 use tamsin_learn::worth::Scorecard;
 use tamsin_learn::{Learner, Run, Seed, Stop, Tally, budget, worth};
 use tamsin_protocol::{
     Budget, Contribution, Digest, Layout, ModelSpec, Parts, Pseudonym, Score, ShardHead, ShardId,
     SiteId,
 };
+use tamsin_records::Row;
 use tamsin_store::{Frame, Index, Secret, Summary};
 
 use crate::error::Error;
@@ -34,6 +35,8 @@ pub(crate) struct Portion {
     pub parts: Parts,
     /// See [`Tally::score`].
     pub score: Option<Score>,
+    /// See [`Tally::sepsis_seen`].
+    pub sepsis_seen: Option<SepsisSeen>,
 }
 
 impl Portion {
@@ -53,6 +56,7 @@ impl Portion {
             heads,
             parts,
             score,
+            sepsis_seen: tally.sepsis_seen(),
         }
     }
 }
@@ -147,6 +151,8 @@ pub(crate) struct ShardRun {
     newest: Content,
     /// How many patients it has read, if it [holds some out](TrainingPlan::holds_out).
     rank: Option<usize>,
+    /// See [`Learner::skips_unmeasured`].
+    skips_unmeasured: bool,
     scorecard: Option<Scorecard>,
     slices: u32,
 }
@@ -156,6 +162,13 @@ pub(crate) struct ShardRun {
 pub(crate) fn is_held_out(rank: usize, patient: Pseudonym) -> bool {
     // The first half of a pseudonym gives the patient's slice.
     worth::is_held_out(rank, u128::from_be_bytes(patient.0) as u64)
+}
+
+/// A patient's stays, less those without any measurement if the learner [skips them](Learner::skips_unmeasured).
+pub(crate) fn stays_that_count(patient: &Frame, skips_unmeasured: bool) -> Vec<Vec<Row>> {
+    let counts = |stay: &Vec<Row>| !skips_unmeasured || stay.iter().any(Row::is_measured);
+    let stays = patient.chart().stays.into_values();
+    stays.filter(counts).collect()
 }
 
 impl ShardRun {
@@ -175,12 +188,11 @@ impl ShardRun {
         self.slices_read += 1;
         let (mut learned, mut held_out) = (Vec::new(), Vec::<Vec<_>>::new());
         for patient in patients {
-            let stays = patient.chart().stays.into_values();
-            let rank = self.rank.as_mut().filter(|_| patient.summary.rows > 0);
+            let stays = stays_that_count(patient, self.skips_unmeasured);
+            let has_rows = stays.iter().any(|stay| !stay.is_empty());
+            let rank = self.rank.as_mut().filter(|_| has_rows);
             match rank.map(|rank| std::mem::replace(rank, *rank + 1)) {
-                Some(rank) if is_held_out(rank, patient.pseudonym) => {
-                    held_out.push(stays.collect())
-                }
+                Some(rank) if is_held_out(rank, patient.pseudonym) => held_out.push(stays),
                 _ => learned.extend(stays),
             }
         }
@@ -300,11 +312,13 @@ impl TrainingPlan {
         };
         let (base_heads, parts) = match base {
             Some(base) => {
+                let are_shared = self.learner.blending().shared;
                 let bundle = Bundle {
                     base: base.parts,
                     members: members.parts,
                     shards: self.layout.shards,
                     score: members.score.filter(|_| trimmed.is_empty()),
+                    scarcity: (base.sepsis_seen).and_then(|seen| Scarcity::of(seen, are_shared)),
                 };
                 (base.heads, bundle.pack())
             }
@@ -376,6 +390,7 @@ impl TrainingPlan {
             all: Content::default(),
             newest: Content::default(),
             rank: self.holds_out().then_some(0),
+            skips_unmeasured: self.learner.skips_unmeasured(),
             scorecard: Scorecard::of(&self.learner).filter(|_| self.holds_out()),
             slices: self.layout.slices,
         }

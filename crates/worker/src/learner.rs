@@ -127,15 +127,23 @@ impl Learner for WorkerLearner {
     }
 
     fn blending(&self) -> Blending {
-        if self.form.shared {
-            Blending::SHARED
-        } else {
-            Blending::HOME
+        let usual = match self.form.shared {
+            true => Blending::SHARED,
+            false => Blending::HOME,
+        };
+        Blending {
+            trusts_scores: !self.skips_unmeasured(),
+            ..usual
         }
     }
 
     fn may_hold_out(&self) -> bool {
         self.may_hold_out
+    }
+
+    /// The same model specs have both.
+    fn skips_unmeasured(&self) -> bool {
+        self.traces_held_out
     }
 
     fn combiner(&self) -> Box<dyn Combiner> {

@@ -138,7 +138,12 @@ impl Form {
         };
         export.require_own_risks(0, &outputs)?;
         if self.monotone {
-            directions::refute(&self.features, |row| self.score(&scorer, row, 0)[0])?;
+            let risks = |rows: &[f32]| match scorer.window() {
+                1 => self.score(&scorer, rows, 0),
+                // Rows that lie together would be taken for the hours of one stay.
+                _ => Vec::from_iter(rows.chunks(width).map(|row| self.score(&scorer, row, 0)[0])),
+            };
+            directions::refute(&self.features, scorer.window(), risks)?;
         }
         Ok((scorer, outputs))
     }

@@ -4,7 +4,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::time::Duration;
 
 use tamsin_learn::blend;
 use tamsin_protocol::{Holding, Millis, ModelSpec, Pseudonym, TrainingPlans};
@@ -15,12 +14,11 @@ use tamsin_unlearn::{
 
 use crate::disk::Disk;
 use crate::env::{Env, Event, Process};
-use crate::handovers::Unanswered;
 use crate::inspector::Inspector;
 use crate::learner::{Tiny, stay};
 use crate::oracle::site_id;
 use crate::site::Input;
-use crate::{Patients, Violation, stays};
+use crate::{Patients, stays};
 
 /// About how many slices a full retrain has.
 const SLICES: Millis = 6;
@@ -36,9 +34,6 @@ pub(crate) struct Engine {
     site: usize,
     scheduler: Scheduler,
     inspector: Inspector,
-    /// Whether the site takes its members to be worth a handover.
-    needs_members: bool,
-    unanswered: Unanswered,
     plans: Option<TrainingPlans>,
     /// The training plan that contributes, once all is trained.
     serving: Option<TrainingPlan>,
@@ -76,8 +71,6 @@ impl Engine {
             scheduler: Scheduler::open(files.clone(), &settings)
                 .expect("a site starts on any disk that works"),
             inspector: Inspector::new(settings),
-            needs_members: !(choice / 4).is_multiple_of(3),
-            unanswered: Unanswered::default(),
             plans: None,
             serving: None,
             jobs: BTreeMap::new(),
@@ -121,17 +114,9 @@ impl Engine {
         self.wake().follow(serving, candidate);
     }
 
-    pub fn erase(
-        &mut self,
-        disk: &Disk,
-        batch: u64,
-        pseudonyms: Vec<Pseudonym>,
-        handover_ms: Millis,
-    ) {
+    pub fn erase(&mut self, disk: &Disk, batch: u64, pseudonyms: Vec<Pseudonym>) {
         self.inspector.erasing(batch, &pseudonyms, disk);
-        self.unanswered.add(batch);
-        let handover = Duration::from_millis(handover_ms * Millis::from(self.needs_members));
-        self.wake().erase_with_handover(batch, pseudonyms, handover);
+        self.wake().erase(batch, pseudonyms);
     }
 
     pub fn set_aside(&mut self, changes: Vec<(Pseudonym, bool)>) {
@@ -265,7 +250,6 @@ impl Engine {
         if self.alarm.is_none_or(|alarm| now < alarm) {
             return Vec::new();
         }
-        self.unanswered.step(now.as_millis() as Millis);
         let step = self.scheduler.step(now);
         self.alarm = step.alarm;
         step.jobs
@@ -278,36 +262,9 @@ impl Engine {
         if let Some(plan) = self.serving.as_ref().filter(|_| self.is_idle()) {
             verdict = verdict.and_then(|()| self.inspector.at_rest(plan, disk));
         }
-        verdict = verdict.and(self.judge_handovers(env, &step.reports));
         env.oracle.violation = env.oracle.violation.take().or(verdict.err());
         env.counts.reprieved_members += std::mem::take(&mut self.inspector.reprieved_members);
         step.reports
-    }
-
-    /// A batch may wait for a subtraction or the rewriting of a patient's stays. For replays alone,
-    /// it waits no longer than a handover, even if nothing but the alarm wakes the scheduler again.
-    fn judge_handovers(&mut self, env: &mut Env, reports: &[Report]) -> Result<(), Violation> {
-        let now = env.clock(self.process.node);
-        for report in reports {
-            if let Report::Contribution {
-                batch,
-                contribution,
-            } = report
-            {
-                let has_waited =
-                    self.unanswered.answer(*batch, now) > env.scenario.brief_work_ms + 200;
-                let is_whole = contribution
-                    .report
-                    .as_ref()
-                    .is_some_and(|it| it.slices_lacking == 0);
-                env.counts.handovers += u64::from(self.needs_members && has_waited && is_whole);
-            }
-        }
-        let next_step = (self.alarm).map_or(Millis::MAX, |alarm| alarm.as_millis() as Millis);
-        match !self.scheduler.is_subtracting() && self.unanswered.is_overdue(next_step) {
-            true => Err(Violation::HandsOverTooLong(site_id(self.site))),
-            false => Ok(()),
-        }
     }
 
     pub fn is_idle(&self) -> bool {

@@ -35,8 +35,6 @@ pub enum Violation {
     ServesTooLong(SiteId, Patients),
     #[error("{0} has the erased {1:?} in its base, or in a member without a reprieve")]
     ContributesErased(SiteId, Patients),
-    #[error("{0} keeps an erasure waiting for a replay, although the time of its handover is over")]
-    HandsOverTooLong(SiteId),
     #[error("{0} has records or checkpoints of {1:?}, who are said to be purged")]
     KeepsErased(SiteId, Patients),
     #[error("{0} serves or contributes before purging {1:?}, who came back with a backup")]

@@ -1,6 +1,7 @@
 //! Serving while retraining: its scenarios, and the oracle's check of its time limit.
 //!
-//! The checks of the fence, the purge and exactness are the same as under the strict rule.
+//! A handover is held to the same limit, with a duration of zero. The checks of the fence, the purge and
+//! exactness are the same as without reprieves.
 
 use std::collections::BTreeMap;
 
@@ -87,7 +88,8 @@ impl TimeLimits {
     /// The ledger, which is `before`, is about to take `entry`.
     pub fn accept(&mut self, before: &State, entry: &Entry, now: Millis) {
         let sites = before.members().map(|(site, _)| site);
-        if self.duration_ms == 0 || before.is_halted() {
+        let has_reprieves = self.duration_ms > 0 || before.plans().serving.spec.base.is_some();
+        if !has_reprieves || before.is_halted() {
             return;
         }
         // These went out of the model when they were set aside.

@@ -9,7 +9,9 @@ use tamsin_protocol::{
     Millis, Page, Part, PatientLink, Pseudonym, Query, Reply, RosterStatus, SignedHead, SiteId,
     Tag, ToHub, ToSite, Turn, Version, WaitingLink,
 };
-use tamsin_site_rules::{ClientRequest, Disk as _, Note, Outcome, Output, Settings, Site, Trouble};
+use tamsin_site_rules::{
+    ClientRequest, Disk as _, Handover, Note, Outcome, Output, Settings, Site, Trouble,
+};
 use tamsin_unlearn::Report;
 
 use crate::disk::Disk;
@@ -95,6 +97,8 @@ pub(crate) struct SiteProcess {
     index: usize,
     process: Process,
     pub site: Site,
+    /// What it tells its rules once it has a version, as a real site does.
+    handover: Handover,
     pub engine: Engine,
     /// By hub.
     links: Vec<Option<LinkId>>,
@@ -130,10 +134,17 @@ impl SiteProcess {
         env.soon(TICK_MS, Event::Site(process, Input::Tick));
         let mut memory = disk.recovery_log.memory.clone();
         memory.spill_to(crate::database::scratch_for_seed(env.scenario.seed));
+        // Two sites in three take their members to be worth a handover.
+        let is_needed = !(env.scenario.seed.wrapping_add(index as u64) / 4).is_multiple_of(3);
+        let handover = Handover {
+            of_own_members: is_needed,
+            awaits_others: is_needed,
+        };
         Self {
             index,
             process,
             site: Site::new(settings, memory),
+            handover,
             engine: Engine::open(env, process, index, disk),
             links: vec![None; env.scenario.hubs],
             greeted_by: None,
@@ -518,11 +529,7 @@ impl SiteProcess {
                 self.soon(env, brief_work_ms, Input::Saved);
             }
             Output::Follow(plans) => self.engine.follow(env, disk, Some(plans)),
-            Output::Erase {
-                batch,
-                pseudonyms,
-                handover_ms,
-            } => self.engine.erase(disk, batch, pseudonyms, handover_ms),
+            Output::Erase { batch, pseudonyms } => self.engine.erase(disk, batch, pseudonyms),
             Output::Compare(patients) => {
                 self.soon(env, env.scenario.brief_work_ms, Input::Compare(patients))
             }
@@ -536,6 +543,7 @@ impl SiteProcess {
                 until,
                 ..
             } => {
+                self.site.set_handover(self.handover);
                 self.retire(env);
                 self.check_name(env, version.name, &members);
                 let (log_index, model) = (version.log_index, Patients::in_members(&members));

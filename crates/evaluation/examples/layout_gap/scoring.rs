@@ -3,7 +3,7 @@
 use anyhow::Result;
 use tamsin_learn::Learner;
 use tamsin_learn::blend::Blending;
-use tamsin_learn::worth::{self, Hospital, Trial, Worth};
+use tamsin_learn::worth::{self, Hospital, Lineup, Scores, Trial};
 use tamsin_records::Stay;
 
 use crate::WEIGHTS;
@@ -60,7 +60,8 @@ pub fn hospital(
 /// Prints the measured gain at each weight, and the upper end of its interval. `cost` is the time that
 /// scoring took, as a share of the training's.
 pub fn report(name: &str, hospitals: &[Hospital], cost: f64) {
-    let worths = WEIGHTS.map(|weight| Worth::of(hospitals, Blending::SHARED.chosen(weight), true));
+    let worth = |blending| Lineup::of(hospitals, hospitals.len(), blending, true).worth();
+    let worths = WEIGHTS.map(|weight| worth(Blending::SHARED.chosen(weight)));
     let measured = worths.map(|it| format!("{:+.2}", it.measured.unwrap_or(f64::NAN)));
     let at_most = worths.map(|it| format!("{:+.2}", it.at_most));
     println!("{:16} {}", format!("{name} scored"), measured.join(" "));
@@ -69,16 +70,16 @@ pub fn report(name: &str, hospitals: &[Hospital], cost: f64) {
         ..Blending::MLP
     };
     let share_at = |site: usize| {
-        let others = (hospitals.iter().enumerate()).filter(|&(other, _)| other != site);
-        let others = others.filter_map(|(_, it)| it.score);
-        let auto = worth::weighed(usual, hospitals[site].score, others);
+        let voters =
+            (hospitals.iter().enumerate()).map(|(at, it)| (at == site, it.records, it.score));
+        let auto = worth::weighed(usual, &Scores::of(voters, hospitals.len()));
         let shares = hospitals.iter().map(|it| auto.settled_share(it.records));
         format!("{:.3}", shares.sum::<f64>() / hospitals.len() as f64)
     };
     let mut shares = Vec::from_iter((0..hospitals.len()).map(share_at));
     shares.dedup();
     let share = shares.join(" ");
-    let storm = Worth::of(hospitals, usual, true).lacking;
+    let storm = worth(usual).lacking;
     println!(
         "{:16} share {share}, and a storm may cost {storm:.2}",
         format!("{name} auto")

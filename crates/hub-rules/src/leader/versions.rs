@@ -2,8 +2,7 @@
 
 use std::mem::replace;
 
-use tamsin_protocol::handover::handover_ms;
-use tamsin_protocol::{Millis, ModelSpec, SiteId, ToSite};
+use tamsin_protocol::{Millis, SiteId, ToSite};
 use tamsin_state::State;
 
 use super::LeaderState;
@@ -18,13 +17,6 @@ impl LeaderState {
         outputs: &mut Vec<Output>,
         now: Millis,
     ) {
-        let has_members = state.plans().serving.spec.learner != ModelSpec::BASE_LEARNER;
-        if let Some(written_at) = self.slots.oldest_cleared(state).filter(|_| has_members) {
-            for session in self.sessions.values_mut() {
-                let oldest = session.versions.oldest_cleared_at.get_or_insert(written_at);
-                *oldest = written_at.min(*oldest);
-            }
-        }
         let bytes = self.slots.published(state);
         for (site, _) in state.members() {
             self.tell_version(state, outputs, site);
@@ -81,12 +73,6 @@ impl LeaderState {
         if !update.reports.is_empty() {
             let reports = ToSite::MemberReports(update.reports.clone());
             self.tell(state, outputs, site, reports);
-        }
-        let session = self.sessions.get_mut(&site);
-        if let Some(written_at) = session.and_then(|it| it.versions.oldest_cleared_at.take()) {
-            let now = self.ticked_at.max(self.written_at);
-            let left_ms = (written_at + handover_ms(state.lease_ms())).saturating_sub(now);
-            self.tell(state, outputs, site, ToSite::Handover { left_ms });
         }
         let provenance = self.head_proofs.provenance(state);
         let provenance = provenance.expect("this version was published");

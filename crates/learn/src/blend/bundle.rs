@@ -2,13 +2,15 @@
 //!
 //! The shared parts are a header, then the base's, then the members'. Those that stay at home are
 //! the base's and then the members'. The header says how many parts the base has in each list, and how
-//! many shards the hospital has, and then gives its member's score if that has one. Members keep their own parts, so dropping one sends no other again.
+//! many shards the hospital has. It then gives its member's score if that has one, and the hospital's scarcity of
+//! sepsis if it has any. Members keep their own parts, so dropping one sends no other again.
 //!
 //! A hospital that does not contribute keeps the header at home too, as its first part there. The
 //! others then count none of its shards.
 
 use tamsin_protocol::{Part, Parts, Score};
 
+use super::Scarcity;
 use crate::Error;
 
 /// One hospital's share in a blended model.
@@ -22,6 +24,8 @@ pub struct Bundle {
     pub shards: u32,
     /// What the members' tally gave as their score. It goes when they do.
     pub score: Option<Score>,
+    /// Nothing if the base has seen enough sepsis.
+    pub scarcity: Option<Scarcity>,
 }
 
 impl Bundle {
@@ -34,7 +38,9 @@ impl Bundle {
         let count = |parts: &[Part]| u8::try_from(parts.len()).expect("a base has few parts");
         let counts = [count(&base.shared), count(&base.home)];
         let score = self.score.map(Score::to_bytes).unwrap_or_default();
-        let header = Part::new([&counts[..], &self.shards.to_le_bytes(), &score].concat());
+        let mut header = [&counts[..], &self.shards.to_le_bytes(), &score].concat();
+        header.extend(self.scarcity.into_iter().flat_map(Scarcity::to_bytes));
+        let header = Part::new(header);
         let mut parts = Parts {
             shared: [base.shared, members.shared].concat(),
             home: [base.home, members.home].concat(),
@@ -70,6 +76,7 @@ impl Bundle {
             members: parts(view.members, members_home),
             shards: view.shards,
             score: view.score,
+            scarcity: view.scarcity,
         })
     }
 }
@@ -81,6 +88,7 @@ pub(super) struct View<'a> {
     pub members: &'a [Part],
     pub shards: u32,
     pub score: Option<Score>,
+    pub scarcity: Option<Scarcity>,
     base_home: usize,
 }
 
@@ -95,10 +103,15 @@ impl<'a> View<'a> {
         else {
             return Err(malformed());
         };
-        let score = match Score::take_from(rest_of_header) {
-            Some((score, [])) => Some(score),
-            _ if rest_of_header.is_empty() => None,
-            _ => return Err(malformed()),
+        // A scarcity is too short to pass for a score.
+        let (score, after_score) = match Score::take_from(rest_of_header) {
+            Some((score, after_score)) => (Some(score), after_score),
+            None => (None, rest_of_header),
+        };
+        let scarcity = match after_score.try_into() {
+            Ok(bytes) => Some(Scarcity::from_bytes(bytes)),
+            Err(_) if after_score.is_empty() => None,
+            Err(_) => return Err(malformed()),
         };
         let (base, members) = (rest.split_at_checked(base_shared.into())).ok_or_else(malformed)?;
         Ok(Some(Self {
@@ -106,6 +119,7 @@ impl<'a> View<'a> {
             members,
             shards: u32::from_le_bytes([a, b, c, d]),
             score,
+            scarcity,
             base_home: base_home.into(),
         }))
     }

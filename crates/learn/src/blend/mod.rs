@@ -4,25 +4,25 @@
 //! has seen an erased patient can therefore simply be dropped until it has been retrained. The two
 //! are mixed in log-odds, by a rule that [`Blending`] describes.
 
+mod blender;
 mod bundle;
 mod model;
+mod scarcity;
 #[cfg(test)]
 mod tests;
 
-use std::collections::HashSet;
 use std::sync::Arc;
 
 use tamsin_protocol::{Budget, Digest, Part, Weight};
 use tamsin_records::Row;
 
+use self::blender::Blender;
 pub use self::bundle::Bundle;
-use self::bundle::View;
-use self::model::Mix;
 pub(crate) use self::model::log_odds;
 pub use self::model::{between, mix};
-use crate::ensemble::read_member;
-use crate::worth::{self, ScoredTally};
-use crate::{Combined, Combiner, Error, Learner, Members, Reversible, Run, Seed, Tally};
+pub use self::scarcity::{Scarcity, SepsisSeen};
+use crate::worth::ScoredTally;
+use crate::{Combiner, Error, Learner, Reversible, Run, Seed, Tally};
 
 /// How much a learner's members count beside the base.
 ///
@@ -42,6 +42,9 @@ pub struct Blending {
     pub shared: bool,
     /// Whether the scores in the members' checkpoints, if they have any, replace this rule.
     pub heeds_scores: bool,
+    /// Whether low scores let a site answer without the members. Only model specs of earlier releases have
+    /// this, since their hospitals may rely on it with a learner that is too slow for a handover.
+    pub trusts_scores: bool,
 }
 
 impl Blending {
@@ -52,6 +55,7 @@ impl Blending {
         full_at_records: 50_000,
         shared: true,
         heeds_scores: false,
+        trusts_scores: false,
     };
 
     /// For those of `mlp`. On real records a greater share made the model worse than its base; see
@@ -75,6 +79,7 @@ impl Blending {
         full_at_records: 200_000,
         shared: false,
         heeds_scores: false,
+        trusts_scores: false,
     };
 
     /// For those of `trees`, which stay at home too; see journal/decisions/trees-from-counted-bits.md.
@@ -103,13 +108,6 @@ impl Blending {
     /// The members' share when all are clean, and each has learned from this many records.
     pub fn settled_share(self, records: u64) -> f64 {
         (self.weight * self.standing(records)).min(self.share_max)
-    }
-
-    /// The mean over a hospital's shards, given the members of those that are in service.
-    fn hospital<'a>(self, members: impl IntoIterator<Item = &'a Part>, shards: u32) -> f64 {
-        let records = (members.into_iter()).filter_map(|part| Some(read_member(part).ok()?.rows));
-        let sum: f64 = records.map(|records| self.standing(records)).sum();
-        (sum / f64::from(shards.max(1))).min(1.0)
     }
 }
 
@@ -213,6 +211,10 @@ impl Learner for Blended {
         self.members.may_hold_out()
     }
 
+    fn skips_unmeasured(&self) -> bool {
+        self.members.skips_unmeasured()
+    }
+
     fn scores_its_member(&self) -> bool {
         self.members.scores_its_member()
     }
@@ -231,105 +233,5 @@ impl Learner for Blended {
             members: self.members.combiner(),
             blending: self.blending,
         })
-    }
-}
-
-/// Takes each hospital's [`Bundle`] apart, and has the two learners combine their halves.
-struct Blender {
-    base: Box<dyn Combiner>,
-    members: Box<dyn Combiner>,
-    blending: Blending,
-}
-
-impl Combiner for Blender {
-    fn combine(&mut self, all: &Members) -> Combined {
-        let own = all.own.and_then(Bundle::unpack);
-        let mut refused = Vec::new();
-        let mut others: Vec<Option<View>> = (all.others.iter().enumerate())
-            .map(|(place, shared)| {
-                View::of(shared).unwrap_or_else(|error| {
-                    refused.push((place, error));
-                    None
-                })
-            })
-            .collect();
-
-        let base = self.base.combine(&Members {
-            own: own.as_ref().map(|own| &own.base),
-            others: (others.iter().map(|it| it.map_or(&[][..], |it| it.base))).collect(),
-            // A base is one part of a fixed size, and is never refused for what members cost.
-            budget: Budget::WHOLE,
-        });
-        if !self.blending.shared {
-            others.clear();
-        }
-        leave_out(&mut others, &base.refused);
-        let members = self.members.combine(&Members {
-            own: own.as_ref().map(|own| &own.members),
-            others: (others.iter().map(|it| it.map_or(&[][..], |it| it.members))).collect(),
-            budget: all.budget,
-        });
-        leave_out(&mut others, &members.refused);
-
-        let unserved = members
-            .members
-            .iter()
-            .filter(|member| member.refusal.is_some());
-        let unserved: HashSet<Digest> = unserved.map(|member| member.part).collect();
-        let share_under = |blending: Blending| {
-            let standing = |shared: &[Part], home: &[Part], shards| {
-                let served = shared.iter().chain(home);
-                blending.hospital(
-                    served.filter(|part| !unserved.contains(&part.digest())),
-                    shards,
-                )
-            };
-            let own = own
-                .iter()
-                .map(|own| standing(&own.members.shared, &own.members.home, own.shards));
-            let others = others
-                .iter()
-                .flatten()
-                .map(|other| standing(other.members, &[], other.shards));
-            let mut standings: Vec<f64> = own.chain(others).collect();
-            // The sum then rounds alike at every hospital, whichever is its own.
-            standings.sort_by(f64::total_cmp);
-            let sum: f64 = standings.iter().sum();
-            (blending.weight * sum / standings.len().max(1) as f64).min(blending.share_max)
-        };
-        let scores = others.iter().flatten().filter_map(|other| other.score);
-        let own_score = own.as_ref().and_then(|own| own.score);
-        let (share, share_at_most) = (
-            share_under(worth::weighed(self.blending, own_score, scores)),
-            share_under(self.blending.chosen(1.0)),
-        );
-
-        refused.extend(base.refused.into_iter().chain(members.refused));
-        refused.sort_by_key(|&(place, _)| place);
-        refused.dedup_by_key(|&mut (place, _)| place);
-        let model = base.model.map(|base| match members.model {
-            Some(members) => Arc::new(Mix {
-                base,
-                members,
-                share,
-                share_at_most,
-            }),
-            None => base,
-        });
-        Combined {
-            model,
-            refused,
-            members: members.members,
-            has_seen_sepsis: (share < 1.0 && base.has_seen_sepsis)
-                || (share > 0.0 && members.has_seen_sepsis),
-        }
-    }
-}
-
-fn leave_out(others: &mut [Option<View>], refused: &[(usize, Error)]) {
-    for (place, _) in refused {
-        if let Some(other) = others.get_mut(*place) {
-            *other = None;
-        }
     }
 }

@@ -21,6 +21,7 @@ pub fn mix(base: Arc<dyn Model>, members: Arc<dyn Model>, share: f64) -> Arc<dyn
         members,
         share,
         share_at_most: 1.0,
+        correction: 0.0,
     })
 }
 
@@ -37,6 +38,7 @@ fn shift(base: f64, members: f64, share: f64) -> f64 {
     share * (log_odds(members) - log_odds(base))
 }
 
+#[derive(Clone)]
 pub(super) struct Mix {
     pub base: Arc<dyn Model>,
     /// They are not run while their share is 0.
@@ -44,11 +46,20 @@ pub(super) struct Mix {
     pub share: f64,
     /// The share that they would have at a weight of 1.
     pub share_at_most: f64,
+    /// What is added to their log-odds because they have seen [little sepsis](super::scarcity).
+    pub correction: f64,
 }
 
 impl Mix {
+    fn corrected(&self, members: f64) -> f64 {
+        match self.correction {
+            0.0 => members,
+            correction => 1.0 / (1.0 + libm::exp(-log_odds(members) - correction)),
+        }
+    }
+
     fn vote_of(&self, base: f64, members: Vote) -> Vote {
-        let risk = between(base, members.risk, self.share);
+        let risk = between(base, self.corrected(members.risk), self.share);
         Vote { risk, ..members }
     }
 }
@@ -79,7 +90,12 @@ impl Model for Mix {
     }
 
     fn weight_ends(&self) -> Option<[Arc<dyn Model>; 2]> {
-        let at = |share| mix(Arc::clone(&self.base), Arc::clone(&self.members), share);
+        let at = |share| {
+            Arc::new(Self {
+                share,
+                ..self.clone()
+            }) as Arc<dyn Model>
+        };
         Some([at(0.0), at(self.share_at_most)])
     }
 
@@ -89,7 +105,8 @@ impl Model for Mix {
         if self.share == 0.0 {
             return drivers;
         }
-        let effect = shift(self.base.risk(stay), self.members.risk(stay), self.share);
+        let members = self.corrected(self.members.risk(stay));
+        let effect = shift(self.base.risk(stay), members, self.share);
         drivers.extend(effect.is_finite().then(|| Driver {
             measurement: MEMBERS_DRIVER.into(),
             effect,

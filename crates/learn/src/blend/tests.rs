@@ -3,8 +3,9 @@
 use tamsin_protocol::Parts;
 
 use super::*;
+use crate::ensemble::read_member;
 use crate::ensemble::tests::{Constants, UNSERVABLE, hospital as constants_of};
-use crate::{Model, ensemble};
+use crate::{Combined, Members, Model, ensemble};
 
 const FULL: u64 = 1000;
 
@@ -40,6 +41,7 @@ fn over_base(members: &[(u64, f32)]) -> Parts {
     let (members, shards) = (constants_of(members), 4);
     let bundle = Bundle {
         score: None,
+        scarcity: None,
         base,
         members,
         shards,
@@ -54,6 +56,7 @@ fn over_base(members: &[(u64, f32)]) -> Parts {
 fn combine(shared: bool, all: &[Parts]) -> Combined {
     let blending = Blending {
         heeds_scores: false,
+        trusts_scores: false,
         weight: 0.5,
         share_max: 1.0,
         full_at_records: FULL,
@@ -218,4 +221,73 @@ fn the_members_of_mlp_get_a_large_share_only_if_the_hospitals_choose_it() {
         (100.0 * (libm::log(risk / (1.0 - risk)) + 4.0) / 8.0).round()
     };
     assert_eq!([usual, usual.chosen(0.5)].map(percent), [15.0, 50.0]);
+}
+
+/// A hospital of 200,000 hours with one member, which says these log-odds.
+fn having_seen(septic_hours: u64, log_odds: f64, are_shared: bool) -> Parts {
+    let seen = SepsisSeen {
+        hours: 200_000,
+        septic_hours,
+    };
+    let bundle = Bundle {
+        shards: 1,
+        scarcity: Scarcity::of(seen, are_shared),
+        ..Bundle::unpack(&over_base(&[(FULL, probability(log_odds))])).unwrap()
+    };
+    assert_eq!(Bundle::unpack(&bundle.clone().pack()), Some(bundle.clone()));
+    bundle.pack()
+}
+
+fn log_odds_at_the_first(shared: bool, all: &[Parts]) -> f64 {
+    log_odds(combine(shared, all).model.unwrap().risk(&[]))
+}
+
+#[test]
+fn a_hospital_that_has_seen_enough_sepsis_states_nothing_and_so_keeps_its_bytes() {
+    for are_shared in [false, true] {
+        let bundle = Bundle::unpack(&having_seen(2_000, 0.0, are_shared)).unwrap();
+        assert_eq!(bundle.scarcity, None);
+    }
+}
+
+#[test]
+fn a_hospital_without_sepsis_changes_no_other_hospitals_risks_and_is_named() {
+    let alone = log_odds_at_the_first(true, &[having_seen(4_000, 0.0, true)]);
+    let all = [having_seen(4_000, 0.0, true), having_seen(0, -12.0, true)];
+    assert_eq!(log_odds_at_the_first(true, &all), alone);
+    let complaints = combine(true, &all).members;
+    assert!(
+        complaints[1]
+            .complaint()
+            .unwrap()
+            .contains("too few septic")
+    );
+}
+
+#[test]
+fn a_hospital_where_sepsis_is_rare_does_not_become_the_median_by_its_size() {
+    let all = [having_seen(4_000, 0.0, true), having_seen(500, -8.0, true)];
+    let log_odds = log_odds_at_the_first(true, &all);
+    assert!((-2.3..-1.7).contains(&log_odds), "{log_odds}");
+}
+
+#[test]
+fn members_at_home_that_have_seen_a_few_septic_patients_leave_the_base_as_it_is() {
+    for septic_hours in [0, 10, 60] {
+        let all = [
+            having_seen(septic_hours, -12.0, false),
+            having_seen(4_000, 0.0, false),
+        ];
+        let risk = combine(false, &all).model.unwrap().risk(&[]);
+        assert_eq!(risk, f64::from(probability(-4.0)));
+    }
+}
+
+#[test]
+fn members_that_have_learned_a_low_rate_keep_their_share_and_are_raised_to_the_bases_level() {
+    for shared in [false, true] {
+        let at = |log_odds| log_odds_at_the_first(shared, &[having_seen(500, log_odds, shared)]);
+        assert!((at(-6.0) + 4.0).abs() < 0.1, "{}", at(-6.0));
+        assert!((at(0.0) - at(-6.0) - 3.0).abs() < 1e-3);
+    }
 }

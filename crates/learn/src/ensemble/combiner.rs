@@ -135,11 +135,12 @@ impl<R: Runtime> Assembler<R> {
         1 + (spare_bytes / costs.fold(1, u64::max)) as usize
     }
 
-    /// Adds one hospital's members to `loaded` and `statuses`, and gives those that will vote.
+    /// Adds one hospital's members to `loaded` and `statuses`, and gives those that will vote. They keep
+    /// the part `vote` of their weight.
     fn seat(
         &mut self,
         hospital: Option<usize>,
-        parts: &[Part],
+        (parts, vote): (&[Part], f64),
         loaded: &mut Vec<R::Loaded>,
         statuses: &mut Vec<MemberStatus>,
     ) -> Vec<Voter> {
@@ -154,11 +155,15 @@ impl<R: Runtime> Assembler<R> {
                 true => known.cost.clone().and_then(|_| runtime.load(part)),
                 false => Err(Error::Unservable("it is still being loaded".into())),
             };
-            let outcome = known.loaded.get_or_init(load);
+            let no_standing = Err(Error::TooLittleSepsis);
+            let outcome = match known.loaded.get_or_init(load) {
+                Ok(_) if vote == 0.0 => &no_standing,
+                outcome => outcome,
+            };
             if let Ok(ready) = outcome {
                 loaded.push(ready.clone());
                 voters.push(Voter {
-                    rows: member.rows as f64,
+                    rows: member.rows as f64 * vote,
                     has_failed: Arc::clone(&known.has_failed),
                 });
             }
@@ -175,6 +180,10 @@ impl<R: Runtime> Assembler<R> {
     }
 }
 
+fn has_seen_sepsis(parts: &[Part]) -> bool {
+    (parts.iter()).any(|part| read_member(part).is_ok_and(|member| member.has_seen_sepsis))
+}
+
 fn cost(runtime: &impl Runtime, part: &Part) -> Result<Budget, Error> {
     match read_member(part)?.make == runtime.make() {
         true => runtime.cost(part),
@@ -184,14 +193,35 @@ fn cost(runtime: &impl Runtime, part: &Part) -> Result<Budget, Error> {
 
 impl<R: Runtime> Combiner for Assembler<R> {
     fn combine(&mut self, all: &Members) -> Combined {
+        self.combine_with_votes(all, &[], false)
+    }
+
+    fn combine_with_votes(
+        &mut self,
+        all: &Members,
+        votes: &[f64],
+        base_has_seen_sepsis: bool,
+    ) -> Combined {
         self.previous = std::mem::take(&mut self.known);
         let (mut loaded, mut members, mut refused) = (Vec::new(), Vec::new(), Vec::new());
         let own = all.own.map(|own| [&own.shared[..], &own.home].concat());
-        let own = self.seat(None, &own.unwrap_or_default(), &mut loaded, &mut members);
+        let own = own.unwrap_or_default();
+        let is_known = base_has_seen_sepsis
+            || has_seen_sepsis(&own)
+            || all.others.iter().copied().any(has_seen_sepsis);
+        // A hospital that gives everybody a risk of next to nothing would draw every other opinion down.
+        let vote = |number: usize, parts| match is_known && !has_seen_sepsis(parts) {
+            true => 0.0,
+            false => votes.get(number).copied().unwrap_or(1.0),
+        };
+        let own = self.seat(None, (&own, vote(0, &own)), &mut loaded, &mut members);
         let mut others = Vec::new();
         for (place, parts) in all.others.iter().enumerate() {
             match self.require_fit(parts, all.budget) {
-                Ok(()) => others.push(self.seat(Some(place), parts, &mut loaded, &mut members)),
+                Ok(()) => {
+                    let hospital = (*parts, vote(1 + place, parts));
+                    others.push(self.seat(Some(place), hospital, &mut loaded, &mut members));
+                }
                 Err(error) => refused.push((place, error)),
             }
         }

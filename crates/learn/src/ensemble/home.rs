@@ -24,9 +24,18 @@ impl Tally for AtHome<dyn Tally> {
 }
 
 impl Combiner for AtHome<dyn Combiner> {
+    fn combine(&mut self, members: &Members) -> Combined {
+        self.combine_with_votes(members, &[], false)
+    }
+
     /// What another hospital sends is refused unread: the runtime for these members need not be
     /// safe from a hostile model.
-    fn combine(&mut self, members: &Members) -> Combined {
+    fn combine_with_votes(
+        &mut self,
+        members: &Members,
+        votes: &[f64],
+        base_has_seen_sepsis: bool,
+    ) -> Combined {
         let own = Members {
             own: members.own,
             others: Vec::new(),
@@ -36,7 +45,7 @@ impl Combiner for AtHome<dyn Combiner> {
         let senders = (0..members.others.len()).filter(|&place| !members.others[place].is_empty());
         Combined {
             refused: senders.map(|place| (place, unasked())).collect(),
-            ..self.0.combine(&own)
+            ..self.0.combine_with_votes(&own, votes, base_has_seen_sepsis)
         }
     }
 

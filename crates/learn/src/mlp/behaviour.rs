@@ -20,6 +20,7 @@ const SETTINGS: Settings = Settings {
     shrinkage: 0.01,
     hold_out: false,
     trace_held_out: false,
+    skip_unmeasured: false,
 };
 
 impl Mlp {

@@ -55,6 +55,9 @@ struct Settings {
     /// Whether checkpoints have a [`Trace`](crate::Trace). Earlier model specs lack it, and keep their bits.
     #[serde(default)]
     trace_held_out: bool,
+    /// See [`Learner::skips_unmeasured`].
+    #[serde(default)]
+    skip_unmeasured: bool,
 }
 
 impl Settings {
@@ -169,11 +172,18 @@ impl Learner for Mlp {
     }
 
     fn blending(&self) -> Blending {
-        Blending::MLP
+        Blending {
+            trusts_scores: !self.skips_unmeasured(),
+            ..Blending::MLP
+        }
     }
 
     fn may_hold_out(&self) -> bool {
         self.settings.hold_out
+    }
+
+    fn skips_unmeasured(&self) -> bool {
+        self.settings.skip_unmeasured
     }
 
     fn scores_its_member(&self) -> bool {

@@ -4,8 +4,10 @@ use std::sync::Arc;
 
 use tamsin_protocol::Parts;
 
+use super::basis::ONE;
 use super::fit::Fit;
 use super::{Form, checkpoint, triangle};
+use crate::blend::SepsisSeen;
 use crate::{Error, Seed, Tally};
 
 pub(super) struct Sum {
@@ -42,6 +44,15 @@ impl Tally for Sum {
 
     fn records(&self) -> Option<u64> {
         Some(self.sums[0].cast_unsigned())
+    }
+
+    fn sepsis_seen(&self) -> Option<SepsisSeen> {
+        let label = self.form.basis.width();
+        let of_one_hour = (ONE * ONE) as u64 * u64::from(self.form.settings.septic_weight);
+        Some(SepsisSeen {
+            hours: self.records()?,
+            septic_hours: self.sums[1 + triangle::cell(label, label)].cast_unsigned() / of_one_hour,
+        })
     }
 
     fn parts(&self, noise: Seed) -> Parts {

@@ -151,6 +151,10 @@ impl Learner for Trees {
         self.settings.hold_out
     }
 
+    fn skips_unmeasured(&self) -> bool {
+        self.settings.skip_unmeasured
+    }
+
     fn combiner(&self) -> Box<dyn Combiner> {
         Box::new(AtHome(ensemble::combiner(self.clone())))
     }

@@ -25,6 +25,9 @@ pub struct Settings {
     pub input_share: f32,
     pub look_ahead_every: usize,
     pub hold_out: bool,
+    /// Model specs of earlier releases lack it.
+    #[serde(default)]
+    pub skip_unmeasured: bool,
 }
 
 impl Settings {

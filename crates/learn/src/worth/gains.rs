@@ -9,19 +9,22 @@ use crate::consensus;
 const SEPTIC_PATIENTS_MIN: u64 = 10;
 
 /// The true gain lies below the estimate plus this many standard errors 19 times in 20.
-const ERRORS_TO_THE_END: f64 = 1.645;
+pub(super) const ERRORS_TO_THE_END: f64 = 1.645;
 
 /// A gain stands out if it exceeds so many points, and so many of its standard errors.
 const STANDING_OUT: (f64, f64) = (0.5, 3.0);
 
-/// Among so many hospitals, no one score can cause a refusal.
+/// Among so many hospitals, no one other's score can cause a refusal.
 pub(super) const MANY_HOSPITALS: usize = 10;
 
 /// What the scores are to decide. That says in which direction one hospital's word could do harm.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Purpose {
-    Refusal,
-    Weight,
+    Report,
+    /// In a version of so many hospitals.
+    Weight {
+        among: usize,
+    },
 }
 
 /// What the scores say at one share, in points of AUROC.
@@ -32,8 +35,6 @@ struct Gain {
     error: f64,
     /// How far the hospitals truly differ from it, beyond what their errors explain.
     spread: f64,
-    /// The most that one hospital's gain counts for.
-    greatest: f64,
 }
 
 /// The mean gain over some hospitals, at any share.
@@ -45,10 +46,17 @@ pub(super) struct Gains {
 }
 
 impl Gains {
-    /// Nothing if the scores have too few septic patients between them.
+    /// What one score says by itself.
+    pub fn alone(score: Score) -> Option<Self> {
+        Self::pooled([score], Purpose::Weight { among: 1 })
+    }
+
+    /// Nothing if the scores have too few septic patients between them. A score that has none says nothing in a
+    /// report. For a weight it counts as no gain, since its members would get that weight too.
     pub fn pooled(scores: impl IntoIterator<Item = Score>, purpose: Purpose) -> Option<Self> {
-        let is_telling = |score: &Score| score.records > 0 && score.septic_patients > 0;
-        let mut scores = Vec::from_iter(scores.into_iter().filter(is_telling));
+        let is_for_weight = purpose != Purpose::Report;
+        let counts = |it: &Score| it.records > 0 && (is_for_weight || it.septic_patients > 0);
+        let mut scores = Vec::from_iter(scores.into_iter().filter(counts));
         // The sums then round alike at every hospital.
         scores.sort();
         let septic = scores.iter().map(|score| score.septic_patients);
@@ -78,7 +86,7 @@ impl Gains {
             // Scores also disagree by chance. That is no reason to refuse, unless one of them stands out.
             let stands_out =
                 |place: usize| gains[place] > STANDING_OUT.0.max(STANDING_OUT.1 * errors[place]);
-            let truly_differ = purpose == Purpose::Weight || (0..scores.len()).any(stands_out);
+            let truly_differ = is_for_weight || (0..scores.len()).any(stands_out);
             // A score of a few septic patients understates its error, but then the scores disagree.
             let doubt = |place| {
                 if truly_differ || !is_large(place) {
@@ -99,7 +107,6 @@ impl Gains {
                 mean: gain,
                 error: variance.sqrt(),
                 spread: spread.max(0.0).sqrt(),
-                greatest: gains.into_iter().fold(f64::MIN, f64::max),
             }
         };
         Some(Self {
@@ -131,12 +138,6 @@ impl Gains {
         })
     }
 
-    /// What one of the scores says, within the bounds on one hospital's word.
-    pub fn of_one(&self, score: Score, share: f64) -> f64 {
-        let stated = interpolate(score.gains.map(|tenths| f64::from(tenths) / 10.0), share);
-        stated.min(self.at(share, |gain| gain.greatest))
-    }
-
     fn at(&self, share: f64, value: impl Fn(Gain) -> f64) -> f64 {
         interpolate(self.at_shares.map(value), share)
     }
@@ -155,19 +156,19 @@ fn interpolate(values: [f64; Score::SHARES.len()], share: f64) -> f64 {
 }
 
 /// Among three hospitals or more, the least value counts as the second least, and the greatest as the
-/// second greatest. For a refusal among a few, the greatest stands: that hospital's members may be the
-/// only ones that have found something.
+/// second greatest, or as zero if there is no other. In a report among a few, the greatest stands: that
+/// hospital's members may be the only ones that have found something.
 fn bounded(values: impl Iterator<Item = f64>, purpose: Purpose) -> Vec<f64> {
     let values = Vec::from_iter(values);
     let mut rising = values.clone();
     rising.sort_by(f64::total_cmp);
     let count = rising.len();
-    let least = rising[usize::from(count >= 3)];
-    let bounded_from = if purpose == Purpose::Weight {
-        3
-    } else {
-        MANY_HOSPITALS
+    let is_bounded = match purpose {
+        Purpose::Weight { among } => among >= 3,
+        Purpose::Report => count >= MANY_HOSPITALS,
     };
-    let greatest = rising[count - 1 - usize::from(count >= bounded_from)];
-    values.iter().map(|it| it.clamp(least, greatest)).collect()
+    let greatest = rising.iter().rev().nth(usize::from(is_bounded));
+    let (least, greatest) = (rising[usize::from(count >= 3)], greatest.unwrap_or(&0.0));
+    let bound = |value: &f64| value.max(least).min(*greatest);
+    values.iter().map(bound).collect()
 }

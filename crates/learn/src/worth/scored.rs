@@ -37,9 +37,12 @@ impl Scorecard {
     }
 
     /// Takes in a slice: the stays that the member learns from, and those of each patient who is held out.
-    pub fn read(&mut self, learned: &[Vec<Row>], held_out: Vec<Vec<Vec<Row>>>) {
-        let stays = held_out.iter().flatten().chain(learned);
-        self.records += stays.map(|stay| stay.len() as u64).sum::<u64>();
+    pub fn read(&mut self, learned: &[Vec<Row>], mut held_out: Vec<Vec<Vec<Row>>>) {
+        let skips_unmeasured = self.learner.skips_unmeasured();
+        let counts = |row: &Row| !skips_unmeasured || row.is_measured();
+        let rows = held_out.iter().flatten().chain(learned).flatten();
+        self.records += rows.filter(|row| counts(row)).count() as u64;
+        (held_out.iter_mut().flatten()).for_each(|stay| stay.retain(counts));
         let learned = Vec::from_iter(learned.iter().map(Vec::as_slice));
         let state = std::mem::replace(&mut self.base_state, Ok(Vec::new()));
         self.base_state = state.and_then(|it| self.base.train(it, &learned, Seed::default()));

@@ -1,4 +1,7 @@
+use tamsin_protocol::Score;
+
 use super::*;
+use crate::blend::Blending;
 
 /// The gains of members that have found a pattern, at each of [`Score::SHARES`].
 const STRONG: [i16; 8] = [24, 53, 84, 101, 113, 114, 110, 105];
@@ -38,36 +41,100 @@ const AUTO: Blending = Blending {
     ..Blending::MLP
 };
 
+fn lineup(hospitals: &[Hospital], blending: Blending) -> Lineup {
+    Lineup::of(hospitals, hospitals.len(), blending, true)
+}
+
 fn answers(hospitals: &[Hospital]) -> bool {
-    Worth::of(hospitals, AUTO, true).allows_answers()
+    lineup(hospitals, AUTO).allows_answers()
+}
+
+/// In a version that has these hospitals and no others.
+fn weighed(
+    usual: Blending,
+    own: Option<Score>,
+    others: impl IntoIterator<Item = Score>,
+) -> Blending {
+    let all = others
+        .into_iter()
+        .map(|it| (false, it))
+        .chain(own.map(|it| (true, it)));
+    let voters = Vec::from_iter(all.map(|(is_own, it)| (is_own, it.records, Some(it))));
+    super::weighed(usual, &Scores::of(voters.clone(), voters.len()))
 }
 
 #[test]
-fn weak_members_may_all_be_out_and_strong_ones_may_not() {
+fn members_that_have_earned_no_weight_may_all_be_out_and_those_that_have_may_not() {
     for count in [1, 2, 4, 40] {
-        assert!(answers(&without_last(hospitals(count, Some(WEAK)), count)));
-        assert!(!answers(&without_last(
-            hospitals(count, Some(STRONG)),
-            count
-        )));
+        let all_out = |gains| without_last(hospitals(count, Some(gains)), count);
+        assert!(answers(&all_out(WEAK)) && !answers(&all_out(STRONG)));
         assert!(answers(&hospitals(count, Some(STRONG))));
     }
 }
 
 #[test]
-fn a_few_strong_members_may_be_out_since_the_rest_bring_nearly_all_the_gain() {
+fn a_tenth_of_the_members_that_matter_may_be_out() {
     let answers_without = |out| answers(&without_last(hospitals(40, Some(STRONG)), out));
-    assert_eq!([1, 10, 32].map(answers_without), [true, true, false]);
+    assert_eq!([1, 4, 5].map(answers_without), [true, true, false]);
 }
 
 #[test]
-fn a_gain_under_a_point_refuses_if_its_interval_reaches_over_one() {
-    let answers_with_error = |error| {
-        let mut alone = without_last(hospitals(1, Some([5; 8])), 1);
-        alone[0].score.as_mut().unwrap().errors = [error; 8];
-        Worth::of(&alone, Blending::SHARED.chosen(0.25), true).allows_answers()
+fn no_low_score_allows_an_answer_without_members_whose_weight_can_matter() {
+    for blending in [Blending::TREES, Blending::SHARED.chosen(0.1)] {
+        for (records, septic_patients) in [(262_144, 40), (20_480, 4)] {
+            let mut all = without_last(hospitals(4, Some(WEAK)), 4);
+            all[0].records = records;
+            all[0].score.as_mut().unwrap().septic_patients = septic_patients;
+            assert!(!lineup(&all, blending).allows_answers());
+        }
+    }
+}
+
+#[test]
+fn members_with_next_to_no_share_are_neither_missed_nor_handed_over() {
+    let mut all = without_last(hospitals(1, None), 1);
+    all[0].records = 1_000;
+    let lineup = lineup(&all, Blending::TREES);
+    assert!(lineup.allows_answers() && !lineup.is_worth_a_handover());
+}
+
+#[test]
+fn at_a_slight_weight_only_proof_causes_a_refusal() {
+    for slight in [Blending::HOME, Blending::SHARED].map(|it| it.chosen(0.05)) {
+        let verdict = |gains, records| {
+            let mut all = without_last(hospitals(4, gains), 4);
+            for hospital in &mut all {
+                hospital.records = records;
+                hospital.score = hospital.score.map(|it| Score { records, ..it });
+            }
+            let lineup = lineup(&all, slight);
+            (lineup.allows_answers(), lineup.is_worth_a_handover())
+        };
+        assert_eq!(verdict(None, 2_000), (true, false));
+        assert_eq!(verdict(Some(WEAK), 262_144), (true, false));
+        // A small hospital's own base flatters any member.
+        assert_eq!(verdict(Some([20; 8]), 10_000), (true, true));
+        assert_eq!(verdict(Some(STRONG), 262_144), (false, true));
+    }
+}
+
+#[test]
+fn members_that_could_earn_a_weight_are_handed_over_although_they_have_not() {
+    assert!(lineup(&hospitals(4, Some(WEAK)), AUTO).is_worth_a_handover());
+}
+
+#[test]
+fn an_earlier_model_spec_goes_on_answering_without_members_that_score_low() {
+    let trusting = Blending {
+        trusts_scores: true,
+        ..Blending::SHARED.chosen(0.25)
     };
-    assert_eq!([2, 4].map(answers_with_error), [true, false]);
+    let verdict = |gains| {
+        let lineup = lineup(&without_last(hospitals(4, gains), 4), trusting);
+        (lineup.allows_answers(), lineup.is_worth_a_handover())
+    };
+    let verdicts = [Some(WEAK), Some(STRONG), None].map(verdict);
+    assert_eq!(verdicts, [(true, true), (false, true), (false, true)]);
 }
 
 #[test]
@@ -76,7 +143,7 @@ fn unmeasured_members_count_by_their_share_of_the_records() {
         let answers_with = |records| {
             let mut two = without_last(hospitals(2, None), 1);
             (two[0].records, two[1].records) = (90_000, records);
-            Worth::of(&two, AUTO, has_base).allows_answers()
+            Lineup::of(&two, 2, AUTO, has_base).allows_answers()
         };
         assert_eq!([10_000, 11_000].map(answers_with), [true, false]);
     }
@@ -84,38 +151,58 @@ fn unmeasured_members_count_by_their_share_of_the_records() {
 
 #[test]
 fn weak_members_at_a_small_hospital_say_nothing_of_a_large_ones() {
-    let answers_with = |records| {
-        let mut two = without_last(hospitals(2, Some(WEAK)), 1);
-        (two[1].records, two[1].score) = (records, None);
-        answers(&two)
-    };
-    let answers = [20_000, 30_000, 3_000_000].map(answers_with);
-    assert_eq!(answers, [true, false, false]);
+    let mut two = without_last(hospitals(2, Some(WEAK)), 1);
+    (two[1].records, two[1].score) = (3_000_000, None);
+    assert!(!answers(&two));
 }
 
 #[test]
-fn a_hospital_that_has_lost_its_score_in_a_restart_may_be_the_one_whose_members_found_something() {
-    let answers_without = |count, out: usize, blending| {
-        let mut all = hospitals(count, Some(WEAK));
-        (all[out].lacking, all[out].score) = (1.0, None);
-        Worth::of(&all, blending, true).allows_answers()
+fn members_without_a_score_are_awaited_if_they_could_earn_the_weight() {
+    let answers_without = |unscored: &[usize]| {
+        let mut all = hospitals(4, Some(WEAK));
+        for &out in unscored {
+            (all[out].lacking, all[out].score) = (1.0, None);
+        }
+        answers(&all)
     };
-    for out in [0, 1] {
-        let answers_among = |count| answers_without(count, out, Blending::SHARED.chosen(0.5));
-        assert_eq!([4, 9, 40].map(answers_among), [false, false, true]);
-    }
-    let answers_at_home = |out| answers_without(40, out, Blending::HOME);
-    assert_eq!([0, 1].map(answers_at_home), [false, true]);
+    assert_eq!(
+        [&[0][..], &[1], &[1, 2]].map(answers_without),
+        [false, true, false]
+    );
 }
 
 #[test]
 fn scores_of_a_few_septic_patients_measure_nothing() {
-    let mut two = without_last(hospitals(2, Some(WEAK)), 2);
+    let mut two = hospitals(2, Some(WEAK));
     for hospital in &mut two {
         hospital.score.as_mut().unwrap().septic_patients = 4;
     }
-    assert_eq!(Worth::of(&two, AUTO, true).measured, None);
-    assert!(!answers(&two));
+    assert_eq!(lineup(&two, AUTO).worth().measured, None);
+}
+
+#[test]
+fn one_score_among_three_hospitals_earns_no_weight_elsewhere_even_if_it_is_the_only_one() {
+    let untelling = Score {
+        records: 7_168,
+        ..Score::default()
+    };
+    for others in [Some(untelling), None] {
+        for voters in [1, 2, 5] {
+            let weight_at = |own: usize| {
+                let score_of = |place| {
+                    if place == 0 {
+                        Some(score(STRONG))
+                    } else {
+                        others
+                    }
+                };
+                let all = (0..voters).map(|place| (place == own, 7_168, score_of(place)));
+                super::weighed(AUTO, &Scores::of(all, 5)).weight
+            };
+            assert_eq!(weight_at(1), Blending::UNPROVEN.weight);
+            assert!(weight_at(0) >= 0.35);
+        }
+    }
 }
 
 #[test]
@@ -167,13 +254,12 @@ fn one_of_a_few_hospitals_cannot_raise_the_weight() {
 }
 
 #[test]
-fn members_that_stay_at_home_are_missed_only_there_and_count_for_what_they_proved_there() {
-    let at_home = |all: &[Hospital]| Worth::of(all, Blending::HOME, true).allows_answers();
-    assert!(at_home(&without_last(hospitals(4, Some(STRONG)), 3)));
-    let mut all = without_last(hospitals(40, Some(WEAK)), 40);
-    assert!(at_home(&all));
-    all[0].score = Some(score(STRONG));
-    assert!(!at_home(&all));
+fn members_that_stay_at_home_are_missed_only_there() {
+    let answers_without = |out| {
+        let all = without_last(hospitals(4, Some(STRONG)), out);
+        lineup(&all, Blending::HOME).allows_answers()
+    };
+    assert_eq!([3, 4].map(answers_without), [true, false]);
 }
 
 #[test]
@@ -189,7 +275,7 @@ fn a_stalled_hospital_is_awaited_only_if_it_has_most_of_the_members_or_they_are_
     large[2].records *= 3;
     assert!(!answers(&large));
     let strong = stalled(hospitals(2, Some(STRONG)), 1);
-    assert!(!Worth::of(&strong, Blending::SHARED.chosen(0.05), true).allows_answers());
+    assert!(!lineup(&strong, Blending::SHARED.chosen(0.05)).allows_answers());
 }
 
 #[test]
@@ -225,17 +311,28 @@ fn scores_change_no_weight_that_the_hospitals_or_an_earlier_release_chose() {
 fn one_hospitals_strong_members_count_although_three_others_have_found_nothing() {
     let mut all = without_last(hospitals(4, Some(WEAK)), 4);
     all[1].score = Some(score(STRONG.map(|gain| gain / 4)));
-    assert!(!Worth::of(&all, Blending::SHARED.chosen(0.15), true).allows_answers());
+    assert!(!lineup(&all, Blending::SHARED.chosen(0.15)).allows_answers());
 }
 
 #[test]
-fn it_matters_whether_the_hospital_that_is_out_is_the_one_whose_members_found_something() {
-    let answers_if_found_at = |place: usize| {
-        let mut all = without_last(hospitals(4, Some(WEAK)), 1);
-        all[place].score = Some(score(STRONG));
-        Worth::of(&all, Blending::SHARED.chosen(0.5), true).allows_answers()
+fn a_hospital_that_has_found_a_pattern_is_missed_even_if_it_is_small() {
+    let answers_without = |out: usize| {
+        let mut all = hospitals(4, Some(WEAK));
+        for (hospital, records) in std::iter::zip(&mut all, [47_000, 5_000, 43_000, 5_000]) {
+            hospital.records = records;
+        }
+        (all[0].score, all[1].score) = (Some(score(STRONG)), Some(score(STRONG)));
+        all[out].lacking = 1.0;
+        answers(&all)
     };
-    assert_eq!([1, 3].map(answers_if_found_at), [true, false]);
+    assert_eq!([1, 3].map(answers_without), [false, true]);
+}
+
+#[test]
+fn the_last_finder_does_not_answer_without_the_other() {
+    let mut all = without_last(hospitals(4, Some(WEAK)), 1);
+    (all[0].score, all[3].score) = (Some(score(STRONG)), Some(score(STRONG)));
+    assert!(!answers(&all));
 }
 
 #[test]
@@ -272,9 +369,11 @@ fn members_in_several_shards_are_judged_at_the_share_that_they_have_since_they_e
     for hospital in &mut all {
         (hospital.members, hospital.lacking) = (20, 0.4);
     }
-    let worth = Worth::of(&all, AUTO, true);
-    assert_eq!(worth, Worth::of(&all, Blending::MLP, true));
-    assert!(!worth.allows_answers());
+    assert_eq!(
+        lineup(&all, AUTO).worth(),
+        lineup(&all, Blending::MLP).worth()
+    );
+    assert!(!answers(&all));
 }
 
 #[test]

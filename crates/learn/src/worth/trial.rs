@@ -81,7 +81,7 @@ impl Trial {
             base,
             members,
             shards,
-            score: None,
+            ..Bundle::default()
         }
         .pack();
         let model = self.combiner.combine(&Members::alone(&parts)).model;

@@ -3,7 +3,7 @@
 //! It is a function of the scores in service, and remembers nothing, since a twin must find the same.
 //! journal/decisions/an-earned-weight-stays.md has the measurements.
 
-use tamsin_protocol::Score;
+use tamsin_protocol::{Score, roughly};
 
 use super::POINTS_ALLOWED;
 use super::gains::{Gains, MANY_HOSPITALS, Purpose};
@@ -27,43 +27,84 @@ const FINDERS_SHARE_MIN: f64 = 0.2;
 
 /// One score proves a pattern if its gain at this share, less so many standard errors, is over a point.
 /// That is strict, because each hospital has another chance after every erasure.
-const FINDING: (f64, f64) = (0.1, 2.5);
+pub(super) const FINDING: (f64, f64) = (0.1, 2.5);
 
-/// The rule for the members at one site, given the scores that came with its `own` and the `others'`.
-/// They get a large share only if they have proved that they gain by it.
-pub fn weighed(
-    usual: Blending,
+/// The scores that come with the members in service at one site.
+pub struct Scores {
     own: Option<Score>,
-    others: impl IntoIterator<Item = Score>,
-) -> Blending {
-    let mut others = Vec::from_iter(others);
-    if !usual.heeds_scores || (own.is_none() && others.is_empty()) {
+    /// In order, so that sums round alike whichever order the hospitals come in.
+    others: Vec<Score>,
+    /// Whether any hospital has a score. One that votes without any counts as having gained nothing.
+    has_any: bool,
+    /// How many hospitals the version has, whether they vote or not.
+    hospitals: usize,
+}
+
+impl Scores {
+    /// Each of the `voters` comes with whether it is the site's own, its records, and its score.
+    pub fn of(
+        voters: impl IntoIterator<Item = (bool, u64, Option<Score>)>,
+        hospitals: usize,
+    ) -> Self {
+        let (mut own, mut others, mut has_any) = (None, Vec::new(), false);
+        for (is_own, records, score) in voters {
+            has_any |= score.is_some();
+            let score = score.unwrap_or(Score {
+                records: roughly(records),
+                ..Score::default()
+            });
+            match is_own {
+                true => own = Some(score),
+                false => others.push(score),
+            }
+        }
+        others.sort();
+        Self {
+            own,
+            others,
+            has_any,
+            hospitals,
+        }
+    }
+}
+
+/// The rule for the members at one site. They get a large share only if they have proved that they gain by it.
+pub fn weighed(usual: Blending, scores: &Scores) -> Blending {
+    if !usual.heeds_scores || !scores.has_any {
         return usual;
     }
-    // The sums then round alike, whichever order the hospitals come in.
-    others.sort();
-    let by_all = proven_by_all(others.iter().copied().chain(own));
-    let by_some = is_proven_by_some(own, &others).then_some(PARTLY_PROVEN_WEIGHT);
+    let by_all = proven_by_all(scores);
+    let by_some = is_proven_by_some(scores.own, &scores.others).then_some(PARTLY_PROVEN_WEIGHT);
     let proven = by_all.into_iter().chain(by_some).reduce(f64::max);
     proven.map_or(Blending::UNPROVEN, |weight| usual.chosen(weight))
 }
 
-fn proven_by_all(scores: impl Iterator<Item = Score>) -> Option<f64> {
-    let gains = Gains::pooled(scores, Purpose::Weight)?;
+fn proven_by_all(scores: &Scores) -> Option<f64> {
+    let all = Vec::from_iter(scores.others.iter().copied().chain(scores.own));
+    // Where the only voter is the site's own, nobody else's word is taken.
+    let among = match scores.others.is_empty() {
+        true => 1,
+        false => scores.hospitals.max(all.len()),
+    };
+    let gains = Gains::pooled(all, Purpose::Weight { among })?;
     let is_proven = |&share: &f64| gains.lower_end(share) * gains.records > FLATTERY;
     let too_large = usize::from(gains.hospitals < MANY_HOSPITALS);
     PROVEN_WEIGHTS.into_iter().skip(too_large).find(is_proven)
 }
 
+/// Whether these gains at this share, less so many standard errors, are over a point, and more than flattery.
+pub(super) fn proves_a_point(gains: &Gains, (share, errors): (f64, f64)) -> bool {
+    gains.less_errors(share, errors) > POINTS_ALLOWED.max(FLATTERY / gains.records)
+}
+
+/// Whether one hospital's members have found a pattern.
+pub(super) fn has_found(score: Score) -> bool {
+    Gains::alone(score).is_some_and(|it| proves_a_point(&it, FINDING))
+}
+
 /// The mean over hospitals proves little if some have found a pattern and others have not. Then the
 /// finders' scores count by themselves. A site believes its own, but no one other hospital's alone.
 fn is_proven_by_some(own: Option<Score>, others: &[Score]) -> bool {
-    let has_found = |score: Score| {
-        let (share, errors) = FINDING;
-        let alone = Gains::pooled([score], Purpose::Weight);
-        let needed = |records: f64| POINTS_ALLOWED.max(FLATTERY / records);
-        alone.is_some_and(|it| it.less_errors(share, errors) > needed(it.records))
-    };
     let records = |score: &Score| score.records as f64;
     let (own_weight, mut weights) = (
         own.as_ref().map(records),

@@ -7,7 +7,7 @@ use tamsin_learn::Model;
 use tamsin_learn::worth::Worth;
 use tamsin_node::lease_clock;
 use tamsin_protocol::{Digest, LogIndex, Millis};
-use tamsin_site_rules::Site as Rules;
+use tamsin_site_rules::{Handover, Site as Rules};
 
 use super::leased::{Lease, Leased, live};
 use crate::combining::LeftOut;
@@ -141,11 +141,11 @@ impl Serving {
         Some(extent.shortfall?.worth)
     }
 
-    /// Whether they are worth a [handover](tamsin_protocol::handover).
-    pub(crate) fn needs_members(&self) -> bool {
+    /// Whether they are worth a handover.
+    pub(crate) fn handover(&self) -> Handover {
         let current = self.current.load();
         let model = current.as_ref().and_then(|it| it.model.as_ref().ok());
-        model.is_some_and(|(_, extent)| extent.needs_members())
+        model.map_or(Handover::default(), |(_, extent)| extent.handover())
     }
 
     /// The hospitals whose members the newest version has, and this site does not serve.

@@ -1,8 +1,8 @@
 //! Puts each delivered version in the place of the last.
 //!
 //! A version may come with only some of its members. If those are too few to answer with, it waits,
-//! and the older version serves until more have arrived or an erasure has ended it and its
-//! [handover](tamsin_protocol::handover) is over. It serves without any hospital that the newer one lacks.
+//! and the older version serves until more have arrived or an erasure has ended it. It serves without
+//! any hospital that the newer one lacks.
 
 use std::io;
 use std::sync::atomic::Ordering;
@@ -60,7 +60,6 @@ impl Installer {
         plan: Option<ServingPlan>,
         watermark: LogIndex,
         until: Millis,
-        handover_until: Millis,
     ) {
         let log_index = version.log_index;
         assert!(
@@ -80,7 +79,6 @@ impl Installer {
             members,
             plan,
             watermark,
-            handover_until,
             lease,
         }));
     }
@@ -113,23 +111,16 @@ fn install_all(
     mut combining: Combining,
     queue: &mpsc::Receiver<Option<Delivery>>,
 ) {
-    let (mut waiting, mut logged, mut pause_ms) = (None, None, STOPGAP_AFTER_MS);
+    let (mut waiting, mut logged) = (None, None);
     loop {
-        let delivery = match queue.recv_timeout(Duration::from_millis(pause_ms)) {
+        let delivery = match queue.recv_timeout(Duration::from_millis(STOPGAP_AFTER_MS)) {
             Ok(first) => queue.try_iter().fold(first, |_, later| later),
             Err(RecvTimeoutError::Timeout) if waiting.is_some() => waiting.take(),
             Err(RecvTimeoutError::Timeout) => continue,
             Err(RecvTimeoutError::Disconnected) => return,
         };
         drop(waiting);
-        let was_in_handover = delivery
-            .as_ref()
-            .is_some_and(|it| it.handover_left_ms() > 0);
         waiting = serving.replace(&mut combining, delivery);
-        let handover = waiting.as_ref().filter(|_| was_in_handover);
-        pause_ms = handover.map_or(STOPGAP_AFTER_MS, |it| {
-            it.handover_left_ms().min(STOPGAP_AFTER_MS)
-        });
         let kept = waiting.as_ref().and(serving.installed());
         if let Some(Installed { name, .. }) = kept
             && logged.replace(name) != Some(name)

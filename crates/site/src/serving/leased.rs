@@ -8,7 +8,7 @@ use arc_swap::ArcSwapOption;
 use tamsin_learn::Model;
 use tamsin_node::lease_clock;
 use tamsin_protocol::sealing::Members;
-use tamsin_protocol::{LogIndex, Millis, SiteId, Version};
+use tamsin_protocol::{LogIndex, SiteId, Version};
 use tokio::sync::mpsc::UnboundedSender;
 
 use crate::combining::{Combining, ServingPlan, Verdicts, among_hospitals, hospitals_in};
@@ -43,15 +43,7 @@ pub(super) struct Delivery {
     pub(super) members: Members,
     pub(super) plan: Option<ServingPlan>,
     pub(super) watermark: LogIndex,
-    /// Until then a version before the watermark may serve in its place.
-    pub(super) handover_until: Millis,
     pub(super) lease: Arc<Lease>,
-}
-
-impl Delivery {
-    pub(super) fn handover_left_ms(&self) -> Millis {
-        self.handover_until.saturating_sub(lease_clock::now())
-    }
 }
 
 /// Fields drop in order, so the model is gone before the rules hear that it is.
@@ -81,11 +73,9 @@ impl Leased {
         if !can_answer(&self.model) {
             return None;
         }
-        if self.lease.log_index < next.watermark
-            && (!next_has_model || next.handover_left_ms() == 0)
-        {
+        if self.lease.log_index < next.watermark {
             // An erasure has ended it. Its last lease is used up only if there would be no model at all,
-            // so that no fence waits for the default refusal beyond a handover.
+            // so that no fence waits for the default refusal.
             return (!next_has_model).then_some(self);
         }
         // A hospital may have been left out because it holds a patient who is held back.

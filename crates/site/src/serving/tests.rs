@@ -220,6 +220,7 @@ fn the_base_serves_under_its_own_name_while_a_member_is_slow_to_load() {
         let (base, members, shards) = (parts(0), parts(1), 1);
         let bundle = Bundle {
             score: None,
+            scarcity: None,
             base,
             members,
             shards,
@@ -229,7 +230,7 @@ fn the_base_serves_under_its_own_name_while_a_member_is_slow_to_load() {
             others: vec![(SiteId(2), bundle.shared.into())],
             ..Members::default()
         };
-        installer.install(version, members, Some(plan), log_index, Millis::MAX, 0);
+        installer.install(version, members, Some(plan), log_index, Millis::MAX);
     };
     let answer_from = |name: Digest| {
         let deadline = lease_clock::now() + 60_000;
@@ -306,7 +307,7 @@ fn without_a_base_a_member_that_is_slow_to_load_costs_no_prediction() {
             ..Members::default()
         };
         installer.extend(0, 0);
-        installer.install(version, members, Some(plan), log_index, Millis::MAX, 0);
+        installer.install(version, members, Some(plan), log_index, Millis::MAX);
     };
     let answer = || {
         let deadline = lease_clock::now() + 60_000;
@@ -366,7 +367,6 @@ fn a_version_with_too_few_members_waits_only_while_the_older_one_has_its_lease()
             budget: Budget::WHOLE,
         }),
         watermark: 2,
-        handover_until: 0,
         lease: Arc::new(Lease {
             log_index: 2,
             until: Millis::MAX.into(),
@@ -383,33 +383,4 @@ fn a_version_with_too_few_members_waits_only_while_the_older_one_has_its_lease()
     assert!(serving.replace(&mut combining, waiting).is_none());
     let refusal = serving.predict(|_| ()).unwrap_err().to_string();
     assert!(refusal.contains("on their way") && older.upgrade().is_none());
-}
-
-#[test]
-fn a_version_that_an_erasure_has_ended_outlasts_the_next_only_during_a_handover() {
-    let (serving, (inputs, _inbox)) = (Serving::new(), tokio::sync::mpsc::unbounded_channel());
-    serve(&serving, &inputs, 1, 1);
-    let is_kept = |handover_until| {
-        let next = Delivery {
-            version: Version::default(),
-            members: Members::default(),
-            plan: None,
-            watermark: 2,
-            handover_until,
-            lease: Arc::new(Lease {
-                log_index: 2,
-                until: Millis::MAX.into(),
-                inputs: inputs.clone(),
-            }),
-        };
-        let (current, combining) = (serving.current.load_full(), Combining::new(SiteId(1), None));
-        current
-            .unwrap()
-            .outlasting(&next, true, &combining)
-            .is_some()
-    };
-    assert_eq!(
-        [Millis::MAX, lease_clock::now()].map(is_kept),
-        [true, false]
-    );
 }

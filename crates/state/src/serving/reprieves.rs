@@ -28,9 +28,11 @@ impl Allowance {
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Reprieves {
-    /// Each duration that has been in force, with the entry after which it was. Before the first,
+    /// Each approved duration that has been in force, with the entry after which it was. Before the first,
     /// it was zero.
     durations: Vec<(LogIndex, Millis)>,
+    /// The duration while none is approved. It is zero unless members are handed over.
+    handover_ms: Millis,
     /// For each holder, the reprieves that its slot is not clean of, oldest first.
     running: BTreeMap<SiteId, Vector<(Reprieve, Allowance)>>,
 }
@@ -50,12 +52,19 @@ impl Reprieves {
             .into_option()
     }
 
-    /// The duration that is in force.
+    /// How long a new reprieve lasts.
     pub fn duration_ms(&self) -> Millis {
-        self.duration_at(LogIndex::MAX)
+        self.or_handover(self.duration_at(LogIndex::MAX))
     }
 
-    /// The duration under which the entry at `log_index` was written.
+    fn or_handover(&self, approved_ms: Millis) -> Millis {
+        match approved_ms {
+            0 => self.handover_ms,
+            _ => approved_ms,
+        }
+    }
+
+    /// The approved duration under which the entry at `log_index` was written.
     pub(crate) fn duration_at(&self, log_index: LogIndex) -> Millis {
         let mut changes = self.durations.iter();
         let last = changes.rfind(|&&(changed_at, _)| changed_at < log_index);
@@ -67,19 +76,32 @@ impl Reprieves {
         let changes = self.durations.iter();
         let later = changes.filter(|&&(changed_at, _)| changed_at >= log_index);
         let later = later.map(|&(_, duration_ms)| duration_ms);
-        later.fold(self.duration_at(log_index), Millis::min)
+        let first = self.or_handover(self.duration_at(log_index));
+        later
+            .map(|it| self.or_handover(it))
+            .fold(first, Millis::min)
     }
 
-    /// Whether this ledger has known no other rule than the strict one.
+    /// Whether this ledger has never had an approved duration.
     pub(crate) fn was_always_strict(&self) -> bool {
         self.durations.is_empty()
     }
 
-    /// Puts a duration in force after the entry at `log_index`. It can shorten the reprieves that are
-    /// running, and never lengthens one.
-    pub(crate) fn set_duration(&mut self, log_index: LogIndex, duration_ms: Millis) {
-        if duration_ms != self.duration_ms() {
-            self.durations.push((log_index, duration_ms));
+    /// Puts these durations in force after the entry at `log_index`. That can shorten the reprieves that
+    /// are running, and never lengthens one.
+    pub(crate) fn set_durations(
+        &mut self,
+        log_index: LogIndex,
+        approved_ms: Millis,
+        handover_ms: Millis,
+    ) {
+        let before_ms = self.duration_ms();
+        if approved_ms != self.duration_at(LogIndex::MAX) {
+            self.durations.push((log_index, approved_ms));
+        }
+        self.handover_ms = handover_ms;
+        let duration_ms = self.duration_ms();
+        if duration_ms < before_ms {
             for (_, allowance) in self.running.values_mut().flat_map(Vector::iter_mut) {
                 allowance.duration_ms = allowance.duration_ms.min(duration_ms);
             }

@@ -9,7 +9,7 @@ use anyhow::{Result, bail, ensure};
 use tamsin_client::shapes::{Prediction, State};
 use tamsin_client::{Client, retry};
 use tamsin_protocol::Digest;
-use tamsin_protocol::handover::HANDOVER_MS;
+use tamsin_protocol::HANDOVER_MAX_MS;
 use tamsin_records::{PatientId, Row};
 use tamsin_testbed::synth::{Population, Settings, Sign};
 use tamsin_testbed::{Cluster, PATIENCE, Spec, complete, erase, load_population};
@@ -111,7 +111,7 @@ async fn storm(cluster: &Cluster, hours: &[Row], patients: &[PatientId]) -> Resu
                 Ok(_) => {}
                 Err(refusal) => {
                     let after = call.ended - sent;
-                    let is_late = after >= Duration::from_millis(HANDOVER_MS);
+                    let is_late = after >= Duration::from_millis(HANDOVER_MAX_MS / 2);
                     ensure!(is_late, "refused {after:?} into the storm: {refusal}");
                     refused += 1;
                 }

@@ -9,7 +9,6 @@ use std::fs::File;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
 
 use tamsin_protocol::{Holding, Layout, Pseudonym};
 use tamsin_records::{Day, Stay};
@@ -125,18 +124,11 @@ impl Engine {
     /// [`Report::Purged`], which waits for no learner, and after both by a [`Report::Retrained`].
     /// The pseudonyms may be none, repeated or not held, and may be the ids of single stays.
     pub fn erase(&self, batch: u64, pseudonyms: Vec<Pseudonym>) {
-        self.erase_with_handover(batch, pseudonyms, Duration::ZERO);
-    }
-
-    /// The same, but the contribution waits this long for the members that saw the patients to be
-    /// retrained. That is a [handover](tamsin_protocol::handover).
-    pub fn erase_with_handover(&self, batch: u64, pseudonyms: Vec<Pseudonym>, handover: Duration) {
         self.resources.suppress(&pseudonyms);
         self.inbox.post(|requests| {
             ErasureBatch {
                 number: batch,
                 pseudonyms,
-                handover,
             }
             .merge_into(&mut requests.queued)
         });

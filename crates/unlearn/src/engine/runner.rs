@@ -59,9 +59,9 @@ pub(crate) fn run(scheduler: Scheduler, inbox: &Inbox, report: &dyn Fn(Report)) 
                 scheduler.commit(entries);
                 done
             });
-            queued.into_iter().for_each(|queued| {
-                scheduler.erase_with_handover(queued.number, queued.pseudonyms, queued.handover)
-            });
+            queued
+                .into_iter()
+                .for_each(|queued| scheduler.erase(queued.number, queued.pseudonyms));
             let step = scheduler.step(origin.elapsed());
             step.reports.into_iter().for_each(report);
             // Only now may the load return, so that what it found is reported first.

@@ -1,7 +1,5 @@
 //! Erasures that have been asked for, and that the lineages have yet to take in.
 
-use std::time::Duration;
-
 use tamsin_protocol::Pseudonym;
 
 /// The erasures of one or more calls of [`Engine::erase`](crate::Engine::erase), merged.
@@ -9,8 +7,6 @@ pub(crate) struct ErasureBatch {
     /// The number of the latest of those calls.
     pub number: u64,
     pub pseudonyms: Vec<Pseudonym>,
-    /// The shortest [handover](tamsin_protocol::handover) that any of them allows.
-    pub handover: Duration,
 }
 
 impl ErasureBatch {
@@ -19,10 +15,8 @@ impl ErasureBatch {
         let merged = to.get_or_insert(Self {
             number: 0,
             pseudonyms: Vec::new(),
-            handover: self.handover,
         });
         merged.number = merged.number.max(self.number);
-        merged.handover = merged.handover.min(self.handover);
         merged.pseudonyms.extend(self.pseudonyms);
     }
 }

@@ -17,7 +17,6 @@ use std::collections::{BTreeMap, HashSet};
 use std::mem::take;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
-use std::time::Duration;
 
 use tamsin_learn::Learner;
 use tamsin_learn::worth::TOO_FEW_PATIENTS;
@@ -177,17 +176,7 @@ impl Scheduler {
     }
 
     /// See [`Engine::erase`](crate::Engine::erase).
-    pub fn erase(&mut self, batch: u64, pseudonyms: Vec<Pseudonym>) {
-        self.erase_with_handover(batch, pseudonyms, Duration::ZERO);
-    }
-
-    /// See [`Engine::erase_with_handover`](crate::Engine::erase_with_handover).
-    pub fn erase_with_handover(
-        &mut self,
-        batch: u64,
-        mut pseudonyms: Vec<Pseudonym>,
-        handover: Duration,
-    ) {
+    pub fn erase(&mut self, batch: u64, mut pseudonyms: Vec<Pseudonym>) {
         pseudonyms.append(&mut self.strays);
         self.resources.suppress(&pseudonyms);
         self.erasures
@@ -197,7 +186,6 @@ impl Scheduler {
         ErasureBatch {
             number: batch,
             pseudonyms,
-            handover,
         }
         .merge_into(&mut self.queued);
     }
@@ -279,7 +267,7 @@ impl Scheduler {
         self.ask_for_removal(&mut lineages, now);
         let contribution_due = self.contribute_if_due(&mut lineages, now);
         self.hand_out_jobs(&mut lineages, now);
-        (lineages.leading()).stop_futile_runs(self.pacing.is_handing_over());
+        lineages.leading().stop_futile_runs();
         let alarms = lineages
             .active
             .iter()
@@ -315,11 +303,6 @@ impl Scheduler {
             && self.purger.is_idle()
             && self.stays.is_idle()
             && self.lineages.as_ref().is_some_and(Lineages::is_idle)
-    }
-
-    /// Whether no contribution is possible until erased patients or stays have been subtracted.
-    pub fn is_subtracting(&self) -> bool {
-        (self.lineages.as_ref()).is_none_or(|it| self.outlook(it) == Outlook::Subtracting)
     }
 
     /// The checkpoints that a shard of the contributing lineage has, in order.
@@ -484,7 +467,7 @@ impl Scheduler {
         self.erasures.open(changes, &were_set_aside, lineages);
         self.take_set_aside_changes(lineages);
         self.batch = self.batch.max(batch.number);
-        self.pacing.take_batch(now, batch.handover);
+        self.pacing.take_batch(now);
     }
 
     /// Treats damaged records as gone, so that the model is again a function of those that are
@@ -534,8 +517,6 @@ impl Scheduler {
         let situation = Situation {
             outlook: self.outlook(lineages),
             purges_wait: self.erasures.awaits_contribution(),
-            replays_quickly: lineages.leading().replays_quickly(),
-            lacks_members: lineages.leading().has_lost_members(),
             has_news: contributing().any(Lineage::has_news) || lineages.scoring.has_news(),
             is_current: contributing().all(|lineage| lineage.trainer.is_current()),
         };
@@ -544,12 +525,12 @@ impl Scheduler {
             return Some(due);
         }
         // No fence waits for the bytes of members that have come back. They follow on their own.
-        // If members serve while retraining, that would only leave a gap between two of them. So
-        // it would in a handover.
-        let is_strict = lineages.leading().plan.spec.serve_while_retraining_ms() == 0;
+        // If members have reprieves, that would only leave a gap between two of them.
+        let is_strict = lineages.leading().plan.spec.serve_while_retraining_ms() == 0
+            && self.reprieves.allowed.is_empty();
         let has_newcomers =
             is_strict && lineages.base().is_some() && lineages.leading().has_newcomers();
-        if self.pacing.owes_batch() && has_newcomers && !self.pacing.is_handing_over() {
+        if self.pacing.owes_batch() && has_newcomers {
             self.contribute(lineages, Admit::Known, now);
             self.pacing.fenced();
             return self.contribute_if_due(lineages, now);

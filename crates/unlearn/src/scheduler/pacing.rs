@@ -1,5 +1,5 @@
 //! When to contribute. Each contribution costs the federation a version, so only
-//! erasures get one at once, or after a [handover](tamsin_protocol::handover).
+//! erasures get one at once.
 
 use std::time::Duration;
 
@@ -23,10 +23,6 @@ pub(crate) struct Situation {
     pub outlook: Outlook,
     /// Retrained erasures are waiting for a contribution.
     pub purges_wait: bool,
-    /// The members' replay may well end within a handover.
-    pub replays_quickly: bool,
-    /// Some of the last contribution's members are out, and have no successor yet.
-    pub lacks_members: bool,
     /// Some shard has another head than was last contributed.
     pub has_news: bool,
     /// No more is coming, unless something else happens.
@@ -35,10 +31,8 @@ pub(crate) struct Situation {
 
 #[derive(Default)]
 pub(crate) struct Pacing {
-    /// When the oldest batch of erasures that has no contribution yet came.
+    /// When the oldest batch of erasures that has no contribution yet was taken.
     batch_since: Option<Timestamp>,
-    /// Until when those batches may wait for retrained members. Nothing if they may not.
-    handover_until: Option<Timestamp>,
     /// Since when the next batch has waited to be taken.
     queued_since: Option<Timestamp>,
     news_since: Option<Timestamp>,
@@ -47,19 +41,9 @@ pub(crate) struct Pacing {
 }
 
 impl Pacing {
-    /// The `handover` counts from when the batch came, and cannot prolong that of an earlier one.
-    pub fn take_batch(&mut self, now: Timestamp, handover: Duration) {
-        let came_at = self.queued_since.take().unwrap_or(now);
-        let until = (!handover.is_zero()).then_some(came_at + handover);
-        self.handover_until = match self.owes_batch() {
-            true => self.handover_until.min(until),
-            false => until,
-        };
-        self.batch_since.get_or_insert(came_at);
-    }
-
-    pub fn is_handing_over(&self) -> bool {
-        self.owes_batch() && self.handover_until.is_some()
+    pub fn take_batch(&mut self, now: Timestamp) {
+        self.batch_since.get_or_insert(now);
+        self.queued_since = None;
     }
 
     /// Whether a batch `is_queued`, and must wait no longer.
@@ -75,11 +59,8 @@ impl Pacing {
     pub fn due(&mut self, now: Timestamp, situation: &Situation) -> Option<Timestamp> {
         self.news_since = situation.has_news.then(|| self.news_since.unwrap_or(now));
         let after = |last: Option<Timestamp>, gap| last.map_or(now, |last| last + gap);
-        self.handover_until.take_if(|_| !situation.replays_quickly);
-        let awaits_successors = self.is_handing_over() && situation.lacks_members;
         match (situation.outlook, self.batch_since) {
             (Outlook::Subtracting, _) => Some(self.queued_since? + SUBTRACTION_PATIENCE),
-            (Outlook::Replaying(_), _) if awaits_successors => self.handover_until,
             (Outlook::Replaying(left), Some(since)) if left < SHORT_REPLAY => {
                 Some(since + SHORT_REPLAY)
             }

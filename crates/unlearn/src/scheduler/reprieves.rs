@@ -55,7 +55,7 @@ impl Scheduler {
         let nobody = BTreeSet::new();
         for (place, lineage) in lineages.active.iter_mut().enumerate() {
             let leads = place == 0 && lineage.plan.spec.base.is_some();
-            let allowed = if leads {
+            let allowed = if leads && lineage.can_use_reprieves() {
                 &self.reprieves.allowed
             } else {
                 &nobody

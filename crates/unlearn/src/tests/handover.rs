@@ -1,4 +1,4 @@
-//! The contribution that fences an erasure waits for a quick replay.
+//! The reprieves that erasures have by default.
 
 use std::time::Duration;
 
@@ -6,9 +6,8 @@ use tamsin_learn::blend;
 
 use super::rig::Setup;
 use super::stepped::Stepped;
+use super::toy::Person;
 use crate::Report;
-
-const HANDOVER: Duration = Duration::from_secs(2);
 
 /// One member over a base, whose training has been seen to take so long.
 fn site(training: Duration) -> Stepped {
@@ -22,7 +21,6 @@ fn site(training: Duration) -> Stepped {
     site.now += training;
     site.settle();
     site.reports.clear();
-    site.handover = HANDOVER;
     site
 }
 
@@ -37,63 +35,25 @@ fn contributed(site: &Stepped) -> Vec<bool> {
     site.reports.iter().filter_map(has_member).collect()
 }
 
-fn run_brief_jobs(site: &mut Stepped) {
-    while let Some(job) = site.jobs.iter().position(|job| !job.bulk) {
-        site.advance(job);
-    }
+/// The base subtracts the person, while the member's run stands still.
+fn erase(site: &mut Stepped, person: Person) {
+    site.reprieve(&site.reprieved | &[person].into());
+    site.erase([person]);
+    site.run_all_but_replays();
 }
 
 #[test]
-fn a_quick_replay_leaves_no_contribution_without_the_member_and_the_purge_does_not_wait() {
-    let mut site = site(Duration::ZERO);
-    site.erase([0]);
-    run_brief_jobs(&mut site);
-    assert!(site.purged.contains(&0) && contributed(&site).is_empty());
+fn erasures_that_come_faster_than_a_replay_leave_no_contribution_without_the_member() {
+    let mut site = site(Duration::from_secs(10));
+    (0..3).for_each(|person| erase(&mut site, person));
     site.audit();
-    assert_eq!(contributed(&site), [true]);
+    assert!(!contributed(&site).is_empty() && !contributed(&site).contains(&false));
 }
 
 #[test]
-fn a_member_whose_replay_hangs_is_dropped_at_the_limit_of_the_oldest_erasure() {
-    let mut site = site(Duration::ZERO);
-    let began = site.now;
-    for person in [0, 1] {
-        site.erase([person]);
-        run_brief_jobs(&mut site);
-        site.now += HANDOVER / 3;
-    }
-    while contributed(&site).is_empty() {
-        assert!(site.wait());
-    }
-    assert_eq!(
-        (contributed(&site), site.now - began),
-        (vec![false], HANDOVER)
-    );
-    site.audit();
-}
-
-#[test]
-fn a_run_that_a_second_erasure_taints_begins_again_and_is_still_handed_over() {
-    let mut site = site(Duration::ZERO);
-    site.erase([0]);
-    run_brief_jobs(&mut site);
-    site.erase([1]);
-    site.audit();
-    assert!(!contributed(&site).contains(&false));
-}
-
-#[test]
-fn nothing_waits_for_a_slow_model_or_for_members_that_are_not_needed_or_are_out_already() {
-    let slow = site(Duration::from_secs(3_600));
-    let mut not_needed = site(Duration::ZERO);
-    not_needed.handover = Duration::ZERO;
-    for mut site in [slow, not_needed] {
-        for person in [0, 1] {
-            site.reports.clear();
-            site.erase([person]);
-            run_brief_jobs(&mut site);
-            assert_eq!(contributed(&site), [false]);
-            site.handover = HANDOVER;
-        }
-    }
+fn neither_the_fence_nor_the_purge_waits_for_a_model_that_is_far_too_slow() {
+    let mut site = site(Duration::from_secs(3_600));
+    erase(&mut site, 0);
+    assert_eq!(contributed(&site), [false]);
+    assert!(site.purged.contains(&0));
 }

@@ -36,8 +36,6 @@ pub struct Stepped {
     pub purges: BTreeMap<Person, Purge>,
     pub erased: BTreeSet<Person>,
     pub reprieved: BTreeSet<Person>,
-    /// What each batch of erasures allows.
-    pub handover: std::time::Duration,
     /// The first batch of this process that had each of them.
     batches: BTreeMap<Person, u64>,
     /// Those who are set aside, each with the first batch that must be without them.
@@ -75,7 +73,6 @@ impl Stepped {
             purges: BTreeMap::new(),
             erased: BTreeSet::new(),
             reprieved: BTreeSet::new(),
-            handover: Default::default(),
             batches: BTreeMap::new(),
             set_aside: BTreeMap::new(),
             saw: BTreeMap::new(),
@@ -200,8 +197,8 @@ impl Stepped {
                 .extend(kept.iter().filter(saw_them));
         }
         self.batch += 1;
-        let pseudonyms = people.into_iter().map(pseudonym).collect();
-        (self.scheduler).erase_with_handover(self.batch, pseudonyms, self.handover);
+        self.scheduler
+            .erase(self.batch, people.into_iter().map(pseudonym).collect());
         self.step();
     }
 

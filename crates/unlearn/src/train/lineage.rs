@@ -31,9 +31,9 @@ use crate::training_plan::{Portion, TrainingPlan};
 /// Tells lineages apart for as long as the engine is open.
 pub(crate) type LineageId = u64;
 
-/// No handover waits for a replay that is expected to take longer. That is five times a handover, since
+/// No handover waits for a replay that is expected to take longer. That is twice the longest handover, since
 /// the estimate may date from a busy moment, and waiting in vain costs less than a refusal.
-const QUICK_REPLAY: Duration = Duration::from_millis(5 * tamsin_protocol::handover::HANDOVER_MS);
+const QUICK_REPLAY: Duration = Duration::from_millis(2 * tamsin_protocol::HANDOVER_MAX_MS);
 
 const OUT_OF_SERVICE: ShardHead = ShardHead {
     slices: 0,
@@ -142,7 +142,12 @@ impl Lineage {
         let mut report = MemberReport {
             slices: manifest.slices,
             records: roughly(records),
-            score: scoring.state(self.id, in_checkpoint, records),
+            score: scoring.state(
+                &self.resources,
+                (self.id, &self.plan),
+                in_checkpoint,
+                records,
+            ),
             ..MemberReport::default()
         };
         if self.plan.spec.learner == ModelSpec::BASE_LEARNER {
@@ -152,12 +157,7 @@ impl Lineage {
             (report.records, report.score) = (0, None);
             return Some(report);
         }
-        for (shard, head) in (0..).zip(&manifest.shards) {
-            if manifest.trimmed.binary_search(&shard).is_err() {
-                report.members_due += 1;
-                report.slices_lacking += manifest.slices - head.slices;
-            }
-        }
+        (report.members_due, report.slices_lacking) = manifest.members_due();
         self.stated_records = (report.slices_lacking > 0).then_some(report.records);
         Some(report)
     }
@@ -446,34 +446,19 @@ impl Lineage {
         !self.contributed.is_empty() && !self.heads(Admit::All).eq(self.heads(Admit::Known))
     }
 
-    /// Whether a shard would contribute less than it last did.
-    pub fn has_lost_members(&self) -> bool {
-        self.shards().any(|shard| self.has_lost_member(shard))
-    }
-
-    fn has_lost_member(&self, shard: u32) -> bool {
-        let slices = (self.in_service(shard, Admit::All)).map_or(0, |it| it.ancestry.slices);
-        (self.contributed.get(shard as usize)).is_some_and(|last| last.slices > slices)
-    }
-
-    /// Whether no shard is failing, and the replay is expected to be quick or has never been timed.
-    pub fn replays_quickly(&self) -> bool {
+    /// A handover is of no use while a shard is failing, or if the replay is far too slow for it.
+    pub fn can_use_reprieves(&self) -> bool {
         let is_slow = |left| (QUICK_REPLAY..Duration::MAX).contains(&left);
-        self.backoffs.is_empty()
-            && !matches!(self.outlook(), Outlook::Replaying(left) if is_slow(left))
+        self.plan.spec.serve_while_retraining_ms() > 0
+            || (self.backoffs.is_empty()
+                && !matches!(self.outlook(), Outlook::Replaying(left) if is_slow(left)))
     }
 
     /// Stops each tainted run that no erasure waits for, since its shard's replay would wait for it.
-    /// In a handover it also stops the tainted successors, which could never serve and have only just begun.
-    pub fn stop_futile_runs(&self, is_handing_over: bool) {
-        for (&shard, stop) in &self.running {
-            let is_successor = is_handing_over && self.has_lost_member(shard);
-            if self.trainer.is_task_futile(shard)
-                || (is_successor && self.trainer.is_task_tainted(shard))
-            {
-                stop.request();
-            }
-        }
+    pub fn stop_futile_runs(&self) {
+        let running = self.running.iter();
+        let futile = running.filter(|&(&shard, _)| self.trainer.is_task_futile(shard));
+        futile.for_each(|(_, stop)| stop.request());
     }
 
     /// Whether each shard has been trained to the end, if only once. One that was empty then must

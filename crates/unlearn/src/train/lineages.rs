@@ -255,6 +255,7 @@ impl Lineages {
             plan.contribution(&self.resources.secret, members, portions.next());
         contribution.reprieved.clone_from(&self.leading().reprieved);
         contribution.report = self.active[0].report(&contribution.manifest, &mut self.scoring);
+        contribution.is_withheld = !self.resources.contribute;
         contribution
     }
 

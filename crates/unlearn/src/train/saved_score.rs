@@ -2,7 +2,7 @@
 //! retrained still knows what they are worth.
 //!
 //! The file has only what the other hospitals have been told: a few rounded means over hundreds of
-//! patients. It is not synced. Without it the members count as unmeasured, which errs towards refusing.
+//! patients. It is not synced. Without it the members count as unmeasured.
 
 use std::path::PathBuf;
 use std::sync::Arc;

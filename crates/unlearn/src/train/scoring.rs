@@ -4,8 +4,8 @@
 //! that has the patient. A hospital that has one shard holds some patients out of it for this,
 //! and needs no job here if its learner [scores the member itself](tamsin_learn::worth::Scorecard).
 //!
-//! The score is stated with each contribution. It decides only whether predictions are refused, so the
-//! last one stands until the next has been worked out, [also after a restart](super::saved_score).
+//! The score is stated with each contribution. No risk depends on it, so the last one stands until the next
+//! has been worked out, [also after a restart](super::saved_score). If there can be no next, it goes at once.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,7 +22,7 @@ use crate::error::Error;
 use crate::job::{Next, StagedJob};
 use crate::placement::Placement;
 use crate::resources::Resources;
-use crate::training_plan::{TrainingPlan, is_held_out};
+use crate::training_plan::{TrainingPlan, is_held_out, stays_that_count};
 
 /// While the members keep changing, scoring rests this many times as long as it worked.
 const REST_TIMES: u32 = 4;
@@ -101,9 +101,7 @@ impl Scoring {
     /// What could be scored now, unless that has been tried.
     fn untried(&self, resources: &Resources, [members, base]: [&Lineage; 2]) -> Option<Subject> {
         let (plan, count) = (&members.plan, members.clean_members().count() as u32);
-        let can_be_scored = (plan.layout.shards > 1
-            || (plan.holds_out() && !plan.learner.scores_its_member()))
-            && resources.store.index.read().patients > TOO_FEW_PATIENTS as u64
+        let can_be_scored = has_scoring_job(resources, plan)
             && 2 * count > plan.layout.shards
             && base.clean_members().count() == Layout::BASE.shards as usize;
         if !can_be_scored {
@@ -136,7 +134,10 @@ impl Scoring {
             (self.tried, self.due_since) = (Some(job.subject), None);
             match result {
                 Ok(score) => (self.last, self.has_news) = (Some((lineage, score)), true),
-                Err(error) => tracing::warn!(%error, "the members could not be scored"),
+                Err(error) => {
+                    tracing::warn!(%error, "the members could not be scored");
+                    self.has_news |= self.last.take().is_some();
+                }
             }
         }
         job.id
@@ -146,11 +147,16 @@ impl Scoring {
     /// states none once its records have doubled, since the members may then find something new.
     pub fn state(
         &mut self,
-        lineage: LineageId,
+        resources: &Resources,
+        (lineage, plan): (LineageId, &TrainingPlan),
         in_checkpoint: Option<Score>,
         rows: u64,
     ) -> Option<Score> {
         self.has_news = false;
+        let is_in_checkpoints = plan.holds_out() && plan.learner.scores_its_member();
+        if !is_in_checkpoints && !has_scoring_job(resources, plan) {
+            (self.last, self.tried) = (None, None);
+        }
         let last = self.last.filter(|&(of, _)| of == lineage);
         self.last = in_checkpoint.map(|score| (lineage, score)).or(last);
         let (_, score) = self.last?;
@@ -183,6 +189,12 @@ impl Drop for Scoring {
     }
 }
 
+/// Whether a job can score this training plan's members, once they are trained.
+fn has_scoring_job(resources: &Resources, plan: &TrainingPlan) -> bool {
+    (plan.layout.shards > 1 || (plan.holds_out() && !plan.learner.scores_its_member()))
+        && resources.store.index.read().patients > TOO_FEW_PATIENTS as u64
+}
+
 /// Checkpoints in memory, so that no file is kept for the sake of a score.
 struct States(Vec<(Arc<Label>, Arc<Vec<u8>>)>);
 
@@ -209,10 +221,19 @@ fn score(
     let records = rows * u64::from(plan.layout.shards) / members.len() as u64;
     let (members, base) = (States::read(members)?, States::read(base)?);
     let holds_out = plan.holds_out();
-    let patients = members.0.iter().flat_map(|(label, _)| &label.seen);
-    let unseen = (patients.copied().enumerate())
-        .filter(|&(rank, patient)| !holds_out || is_held_out(rank, patient))
-        .map(|(_, patient)| patient);
+    let mut patients = (members.0.iter()).flat_map(|(label, _)| label.seen.iter().copied());
+    let skips_unmeasured = plan.learner.skips_unmeasured();
+    // The first patients that count are never held out.
+    let mut rank = 0;
+    while holds_out && rank < TOO_FEW_PATIENTS {
+        let Some(patient) = patients.next() else {
+            break;
+        };
+        let has_stays = |frame| !stays_that_count(&frame, true).is_empty();
+        let counts = !skips_unmeasured || resources.store.read(patient)?.is_some_and(has_stays);
+        rank += usize::from(counts);
+    }
+    let unseen = patients.filter(|&patient| !holds_out || is_held_out(rank, patient));
     let unseen = Vec::from_iter(unseen.take(PATIENTS_SCORED_MAX));
     let shards_of = |patient: Pseudonym| {
         let shard = |layout| Placement::of(patient, layout).shard;

@@ -7,7 +7,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tamsin_protocol::{
-    ErasureRequest, LogIndex, Millis, Pseudonym, Reprieve, RosterStatus, SiteId, Stage,
+    ErasureRequest, LogIndex, Millis, Pseudonym, Reprieve, RosterStatus, SiteId, Stage, Vocabulary,
+    handover_ms,
 };
 
 use crate::serving::reprieves::{Allowance, Reprieves};
@@ -101,13 +102,11 @@ impl State {
             }
         }
         self.reprieve_set_aside(log_index);
-        let duration_ms = self
-            .federation
-            .plans()
-            .serving
-            .spec
-            .serve_while_retraining_ms();
-        self.serving.reprieves.set_duration(log_index, duration_ms);
+        let spec = &self.federation.plans().serving.spec;
+        let hands_over = spec.base.is_some() && self.vocabulary() >= Vocabulary::FOURTH;
+        let handover_ms = Millis::from(hands_over) * handover_ms(self.lease_ms());
+        let approved_ms = spec.serve_while_retraining_ms();
+        (self.serving.reprieves).set_durations(log_index, approved_ms, handover_ms);
     }
 
     /// Gives a reprieve to each holder that this entry has told to set a chart aside.

@@ -245,12 +245,18 @@ impl Args {
             ..self.blending().unwrap_or(Blending::SHARED)
         };
         refusals::Members {
-            blending,
+            blending: (self.slight_weight()).map_or(blending, |weight| blending.chosen(weight)),
             has_base: self.blending().is_some(),
             hospitals: self.sites,
             records: self.site_records(),
             points: self.members_add().unwrap_or(refusals::STRONG_POINTS),
         }
+    }
+
+    /// The weight for members that add too little to be worth a refusal.
+    fn slight_weight(&self) -> Option<f64> {
+        let are_weak = self.members_add()? < accuracy::COST_MAX && self.learner != Learner::Trees;
+        (self.blending().filter(|_| are_weak)).map(|_| Blending::UNPROVEN.weight)
     }
 
     fn members_add(&self) -> Option<f64> {

@@ -1,10 +1,9 @@
-//! The share of a day for which a site would refuse predictions under the strict rule.
+//! The share of a day for which a site would refuse predictions under the default rule.
 
 use anyhow::Result;
 use tamsin_learn::blend::Blending;
-use tamsin_learn::worth::{Hospital, Worth};
-use tamsin_protocol::handover::HANDOVER_MS;
-use tamsin_protocol::{Layout, ModelSpec, Score, TrainingPlan};
+use tamsin_learn::worth::{Hospital, Lineup};
+use tamsin_protocol::{HANDOVER_MAX_MS, Layout, ModelSpec, Score, TrainingPlan};
 use tamsin_unlearn::{Forecast, Scenario};
 
 /// The points of AUROC that members add where the base misses a pattern.
@@ -56,25 +55,30 @@ impl Members {
                 score: Some(score),
             };
             let hospitals = Vec::from_iter((0..self.hospitals).map(hospital));
-            Worth::of(&hospitals, self.blending, self.has_base).allows_answers()
+            Lineup::of(&hospitals, hospitals.len(), self.blending, self.has_base).allows_answers()
         };
         let shares = Vec::from_iter((0..=100).map(|percent| f64::from(percent) / 100.0));
         let first = shares.partition_point(|share| !answers_with(share));
         shares.get(first).copied().unwrap_or(1.0)
     }
 
+    /// For how long a tainted member serves by default, if a shard trains in so many hours. A holder drops
+    /// it with a fifth of the handover left, and keeps none whose replay is far slower.
+    pub fn handover_hours(self, shard_hours: f64) -> f64 {
+        let hours = HANDOVER_MAX_MS as f64 / 3_600_000.0;
+        0.8 * hours * f64::from(self.has_base && shard_hours < 2.0 * hours)
+    }
+
     /// The share of the time that is refused, by a forecast that was told the [`Self::share_needed`].
     pub fn share_refused(self, forecast: &Forecast) -> f64 {
-        let is_handed_over = 3_600_000.0 * forecast.longest_wait_hours < HANDOVER_MS as f64;
         match self.blending.shared {
-            _ if is_handed_over => 0.0,
             true => forecast.time_short,
             false => forecast.time_short_at_a_hospital,
         }
     }
 }
 
-/// What `tamsin init` and `tamsin model propose` say of the strict rule, before anybody knows how fast
+/// What `tamsin init` and `tamsin model propose` say of the default rule, before anybody knows how fast
 /// the learner trains or what it adds. It is empty if the plan has no members that could be missed.
 pub fn outline(plan: &TrainingPlan, hospitals: u32, records: Option<u64>) -> Result<Vec<String>> {
     let has_no_weight = plan.spec.weight().map(f64::from) == Some(0.0);
@@ -88,15 +92,24 @@ pub fn outline(plan: &TrainingPlan, hospitals: u32, records: Option<u64>) -> Res
         records: records.unwrap_or(USUAL_RECORDS),
         points: STRONG_POINTS,
     };
-    let (rule, premise, remedy) = match members.has_base {
+    let serving_needed = members.share_needed(plan.layout);
+    let weak = Members {
+        points: 0.0,
+        ..members
+    };
+    let premise = match weak.share_needed(plan.layout) < serving_needed {
+        true => {
+            format!("if the members prove {STRONG_POINTS} points (none if they prove nothing), ")
+        }
+        false => String::new(),
+    };
+    let (rule, remedy) = match members.has_base {
         true => (
-            "the members being retrained are worth over a point of AUROC",
-            format!("if the members add {STRONG_POINTS} points (none if they add under one), "),
+            "it lacks members that can matter, beyond a handover of half a minute",
             "approve --serve-while-retraining",
         ),
         false => (
             "over a tenth of the members' training is being done again",
-            String::new(),
             "leave out --no-base",
         ),
     };
@@ -107,7 +120,6 @@ pub fn outline(plan: &TrainingPlan, hospitals: u32, records: Option<u64>) -> Res
              {USUAL_CORES} cores for each hospital:"
         ),
     ];
-    let serving_needed = members.share_needed(plan.layout);
     let speeds = match plan.spec.learner.as_str() {
         "trees" => vec![super::trees::speed(members.records)],
         _ => SPEEDS.map(|(time, hours)| (time.into(), hours)).into(),
@@ -117,6 +129,8 @@ pub fn outline(plan: &TrainingPlan, hospitals: u32, records: Option<u64>) -> Res
             hospitals: members.hospitals,
             layout: plan.layout,
             has_base: members.has_base,
+            serve_while_retraining_hours: members
+                .handover_hours(full_retrain_hours / f64::from(plan.layout.shards)),
             cores: USUAL_CORES,
             full_retrain_hours,
             hospitals_a_patient: 1.0,
@@ -152,10 +166,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn weak_members_are_not_needed_and_strong_or_unmeasured_ones_are() {
-        let needed = |points, has_base| {
+    fn members_are_needed_unless_their_weight_is_slight_and_they_prove_nothing() {
+        let needed = |weight, points, has_base| {
             let members = Members {
-                blending: Blending::SHARED,
+                blending: Blending::SHARED.chosen(weight),
                 has_base,
                 hospitals: 40,
                 records: USUAL_RECORDS,
@@ -166,8 +180,9 @@ mod tests {
                 slices: 1,
             })
         };
-        assert_eq!(needed(0.9, true), 0.0);
-        assert!((0.3..0.6).contains(&needed(STRONG_POINTS, true)));
-        assert_eq!(needed(0.9, false), 0.9);
+        assert_eq!(needed(0.05, 0.9, true), 0.0);
+        assert_eq!(needed(0.05, STRONG_POINTS, true), 0.9);
+        assert_eq!(needed(0.5, 0.9, true), 0.9);
+        assert_eq!(needed(0.05, 0.9, false), 0.9);
     }
 }

@@ -83,7 +83,7 @@ impl Args {
             println!("  complete  within {longest}: nothing is replayed");
         } else {
             let meanwhile = match choice.weight {
-                Some(_) => "the base subtracts, and tainted members are dropped",
+                Some(_) => "the base subtracts, and tainted members are dropped within 38 s",
                 None => "tainted shards fall back on their last clean checkpoint",
             };
             println!("  fenced    without waiting for a replay: {meanwhile}");
@@ -106,7 +106,7 @@ impl Args {
     fn refusals(&self, choice: Choice) -> Vec<String> {
         let premise = match (self.blending(), self.members_add()) {
             (Some(_), None) => format!(
-                ", if the members add {STRONG_POINTS} points; none if they add under {COST_MAX}"
+                ", if the members add {STRONG_POINTS} points; none at `--weight 0.05` if they add under {COST_MAX}"
             ),
             _ => String::new(),
         };

@@ -21,6 +21,8 @@ impl Args {
             if self.learner == Learner::Mlp {
                 flags += &format!(" {MLP_SETTINGS}");
             }
+        } else if let Some(weight) = self.slight_weight() {
+            flags += &format!(" --weight {weight}");
         }
         flags
     }
@@ -82,7 +84,11 @@ impl Args {
             self.flags(choice)
         );
         if choice.is_strict() {
-            if choice.weight.is_some() && self.learner == Learner::Other {
+            if self.slight_weight().is_some() {
+                println!(
+                    "At a greater weight, sites would refuse predictions without the members."
+                );
+            } else if choice.weight.is_some() && self.learner == Learner::Other {
                 println!(
                     "These figures assume `--weight auto`. Your own learner starts at a lower weight, \
                      so run `tamsin model score` and take the one that it suggests."

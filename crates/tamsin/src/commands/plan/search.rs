@@ -286,7 +286,8 @@ impl Args {
             layout: trial.layout,
             has_base: self.blending().is_some(),
             serve_while_retraining_hours: if trial.is_strict {
-                0.0
+                let cores = f64::from(cores_a_run * trial.layout.shards);
+                self.members().handover_hours(self.core_hours() / cores)
             } else {
                 self.deadline_hours()
             },
