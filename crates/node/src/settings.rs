@@ -73,22 +73,6 @@ pub struct Webhook {
     pub at_risk_after: Duration,
 }
 
-/// An EHR that signs its own CDS Hooks calls. Paths are relative to the site's folder.
-#[derive(Clone, Debug, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct CdsClient {
-    /// The EHR, exactly as the `iss` of its JWTs names it.
-    pub issuer: String,
-    /// The URL or the file of its public keys, as a JWK Set.
-    pub keys: String,
-    /// The PEM file of the authorities that may certify that URL; by default the system's.
-    pub ca: Option<PathBuf>,
-    /// The `tenant` that its JWTs must name, if several hospitals share the issuer.
-    pub tenant: Option<String>,
-    /// Where it finds this site, if not where `[https]` says.
-    pub site_url: Option<String>,
-}
-
 /// How much one person may erase at a site before a second must approve.
 #[derive(Clone, Copy, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -113,7 +97,6 @@ pub struct Site {
     // strong, slow model is then refused for most of an ordinary day. Set it to 0 to answer all the same.
     // See journal/decisions/what-members-are-worth.md.
     pub min_serving_share: Option<f64>,
-    pub alert_threshold: Option<f64>,
     #[serde(default = "default_padded_id_width")]
     pub padded_id_width: u8,
     #[serde(default = "default_rewritten_ids")]
@@ -156,11 +139,6 @@ pub struct Site {
     // must first be registered with a provider. Turn it on wherever people use the console. See
     // journal/decisions/signing-in.md.
     pub oidc: Option<Oidc>,
-    // Empty by default. An EHR that is listed needs no token of the site's, which many cannot send;
-    // that gain was not measured. It is empty because only the operator can say which EHR to trust.
-    // List yours if it signs its CDS Hooks calls. See journal/decisions/an-ehr-signs-its-calls.md.
-    #[serde(default)]
-    pub cds_clients: Vec<CdsClient>,
 }
 
 #[derive(Deserialize)]
@@ -285,11 +263,6 @@ impl Site {
             self.min_serving_share
                 .is_none_or(|share| (0.0..=1.0).contains(&share)),
             "min_serving_share must be from 0 to 1",
-        )?;
-        require(
-            self.alert_threshold
-                .is_none_or(|risk| 0.0 < risk && risk < 1.0),
-            "alert_threshold must be above 0 and below 1; write 5% as 0.05",
         )?;
         if let Some(oidc) = &self.oidc {
             check_duration("session_lifetime", oidc.session_lifetime, SESSION_LIFETIMES)?;
