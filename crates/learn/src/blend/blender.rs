@@ -9,7 +9,7 @@ use super::bundle::View;
 use super::model::Mix;
 use super::scarcity::{self, Credit};
 use super::{Blending, Bundle};
-use crate::ensemble::read_member;
+use crate::ensemble::{MemberStatus, read_member};
 use crate::worth::{self, Scores};
 use crate::{Combined, Combiner, Error, Members};
 
@@ -130,7 +130,10 @@ impl Combiner for Blender {
         refused.extend(base.refused.into_iter().chain(members.refused));
         refused.sort_by_key(|&(place, _)| place);
         refused.dedup_by_key(|&mut (place, _)| place);
-        let model = base.model.map(|base| match members.model {
+        // The model of a hospital whose members have no standing is its base, at any weight.
+        let lacks_standing = |it: &MemberStatus| matches!(it.refusal, Some(Error::TooLittleSepsis));
+        let stand_in = (base.model.clone()).filter(|_| members.members.iter().any(lacks_standing));
+        let model = base.model.map(|base| match members.model.or(stand_in) {
             Some(members) => Arc::new(Mix {
                 base,
                 members,

@@ -180,7 +180,7 @@ fn a_header_that_d5d8d780_sent_without_any_part_counts_as_it_did_there() {
 }
 
 #[test]
-fn a_base_without_a_share_does_not_count_as_having_seen_sepsis() {
+fn members_that_have_seen_no_sepsis_leave_the_base_to_serve_at_any_weight() {
     let mut bundle = Bundle::unpack(&hospital(&[FULL; 4])).unwrap();
     for part in &mut bundle.members.shared {
         let mut member = read_member(part).unwrap();
@@ -188,7 +188,7 @@ fn a_base_without_a_share_does_not_count_as_having_seen_sepsis() {
         *part = member.part();
     }
     let parts = bundle.pack();
-    let has_seen_sepsis = |weight| {
+    let risk = |weight| {
         let (base, members, blending) = (constants(), constants(), Blending::SHARED.chosen(weight));
         Blender {
             base,
@@ -196,9 +196,11 @@ fn a_base_without_a_share_does_not_count_as_having_seen_sepsis() {
             blending,
         }
         .combine(&Members::alone(&parts))
-        .has_seen_sepsis
+        .model
+        .unwrap()
+        .risk(&[])
     };
-    assert_eq!([0.9, 1.0].map(has_seen_sepsis), [true, false]);
+    assert_eq!([0.9, 1.0].map(risk), [f64::from(probability(-4.0)); 2]);
 }
 
 #[test]

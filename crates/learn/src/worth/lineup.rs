@@ -3,7 +3,7 @@
 use tamsin_protocol::Score;
 
 use super::gains::{ERRORS_TO_THE_END, Gains, MANY_HOSPITALS, Purpose};
-use super::weight::{FINDING, Scores, has_found, proves_a_point, weighed};
+use super::weight::{Scores, has_found, proves_a_point, weighed};
 use super::{POINTS_ALLOWED, mean};
 use crate::blend::Blending;
 use crate::consensus;
@@ -177,12 +177,13 @@ impl Lineup {
     /// other's score proves nothing.
     fn are_proven(&self) -> bool {
         let (_, share) = self.whole;
-        let proves = |gains: &Gains, errors| proves_a_point(gains, (share, errors));
-        let alone = |it: &Hospital| Some(proves(&Gains::alone(it.score?)?, FINDING.1));
-        let provers = self.served().filter(|(_, it)| alone(it) == Some(true));
+        let gain = |it: &Hospital| Some(Gains::alone(it.score?)?.estimate(share));
+        let provers =
+            (self.served()).filter(|(_, it)| it.is_finder() && gain(it) > Some(POINTS_ALLOWED));
         let words: usize = provers.map(|(_, it)| 1 + usize::from(it.is_own)).sum();
         words > usize::from(self.in_version >= MANY_HOSPITALS)
-            || (self.gains.as_ref()).is_some_and(|it| proves(it, ERRORS_TO_THE_END))
+            || (self.gains.as_ref())
+                .is_some_and(|it| proves_a_point(it, (share, ERRORS_TO_THE_END)))
     }
 
     /// Whether the members that are out, and that have no score, could earn a weight once they are back.

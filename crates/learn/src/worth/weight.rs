@@ -27,7 +27,7 @@ const FINDERS_SHARE_MIN: f64 = 0.2;
 
 /// One score proves a pattern if its gain at this share, less so many standard errors, is over a point.
 /// That is strict, because each hospital has another chance after every erasure.
-pub(super) const FINDING: (f64, f64) = (0.1, 2.5);
+const FINDING: (f64, f64) = (0.1, 2.5);
 
 /// The scores that come with the members in service at one site.
 pub struct Scores {

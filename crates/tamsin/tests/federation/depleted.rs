@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use serde_json::{Value, json};
+use tamsin_client::shapes::State;
 use tamsin_client::{Client, retry};
 use tamsin_learn::metrics::areas;
 use tamsin_records::Stay;
@@ -13,22 +14,22 @@ use tamsin_testbed::{Cluster, PATIENCE, Spec, complete, erase, eventually, load,
 
 use crate::TAMSIN;
 use crate::changeover::model;
-use crate::handover::outlast_a_handover;
 use crate::support::{MLP, Region, SMALL_LAYOUT, fenced, stays};
 use crate::workers::Flaky;
 
 /// A fiftieth of the patients.
-const STORM_PATIENTS: usize = 50;
+const STORM_PATIENTS: u32 = 50;
 
-/// How many points of AUROC a batch loses while a storm has the members out of service. Nothing if
-/// it is refused. `settings` go at the top of `site.toml`.
-async fn points_lost_in_a_storm(settings: &str) -> Result<Option<f64>> {
+/// How many points of AUROC the worst batch during a storm lies below the retrained model. None may be
+/// refused. `settings` go at the top of `site.toml`.
+async fn points_lost_in_a_storm(settings: &str) -> Result<f64> {
     let population = Arc::new(Population::new(Settings {
         interaction: 0.75,
         ..Settings::new(1, 100_000)
     }));
     let learner = ["--learner=mlp", "--shards=1", "--slices=1"];
-    let spec = Spec::new(1).with(learner).with(["--setting=epochs=20"]);
+    let mut spec = Spec::new(1).with(learner);
+    spec.lease = Duration::from_secs(27);
     let cluster = Cluster::init(TAMSIN, spec)?;
     cluster.edit("site-1", "site.toml", |text| format!("{settings}\n{text}"))?;
     cluster.start_all().await?;
@@ -36,24 +37,19 @@ async fn points_lost_in_a_storm(settings: &str) -> Result<Option<f64>> {
     let held_out = Vec::from_iter((0..300).map(|number| population.held_out(number)));
     let site = cluster.site(1);
 
-    // On a busy machine, the member can be back before the batch is asked for.
-    let mut patients = (0..).map(|patient| population.id(patient));
-    for _ in 0..10 {
-        cluster.settle().await?;
-        let whole = retry(PATIENCE, || site.predict_stays(&held_out)).await?;
-        outlast_a_handover(site, &mut patients, [STORM_PATIENTS, 1]).await?;
-        match site.predict_stays(&held_out).await {
-            Err(refusal) if refusal.to_string().contains("too little of the model") => {
-                return Ok(None);
-            }
-            Ok(batch) if batch.warnings.iter().any(|it| it.code == "partial_model") => {
-                let lost = score(&held_out, &whole.risks) - score(&held_out, &batch.risks);
-                return Ok(Some(100.0 * lost));
-            }
-            _ => {}
+    cluster.settle().await?;
+    let before = score(&held_out, &site.predict_stays(&held_out).await?.risks);
+    let patients = Vec::from_iter((0..STORM_PATIENTS).map(|patient| population.id(patient)));
+    let (ids, mut worst) = (erase(site, &patients).await?, f64::MAX);
+    loop {
+        let is_over = retry(PATIENCE, || site.erasure(ids[0])).await?.state == State::Complete;
+        let now = score(&held_out, &site.predict_stays(&held_out).await?.risks);
+        worst = worst.min(now);
+        if is_over {
+            // Retraining alone moves the score, so the model from before the storm counts as whole too.
+            return Ok(100.0 * (now.min(before) - worst));
         }
     }
-    bail!("no batch was refused or said that its model was partial")
 }
 
 fn score(stays: &[Stay], risks: &[f64]) -> f64 {
@@ -118,7 +114,12 @@ async fn by_default_a_refusal_names_the_remedies_and_holds_up_no_fence() -> Resu
 #[ignore = "needs the Python environment that scripts/test makes"]
 async fn another_hospitals_retraining_causes_a_refusal_while_it_is_reachable() -> Result<()> {
     let flaky = Flaky::new()?;
-    let region = Region::launch(flaky.spec(2).with(["--shards=1", "--slices=3"])).await?;
+    let region = Region::launch(
+        flaky
+            .spec(2)
+            .with(["--shards=1", "--slices=3", "--weight=0.5"]),
+    )
+    .await?;
     std::fs::write(flaky.file("fault"), "start slowly")?;
     let (site, hours) = (region.site(2), region.population.held_out(0).rows);
     fenced(site, erase(site, &region.held_by(&[1])[..1]).await?[0]).await?;
@@ -170,7 +171,9 @@ async fn without_a_base_a_hospital_with_no_member_left_counts_if_it_contributes(
 #[ignore = "needs the Python environment that scripts/test makes"]
 async fn a_first_training_stops_the_others_only_if_its_hospital_is_not_small() -> Result<()> {
     let flaky = Flaky::new()?;
-    let spec = flaky.spec(2).with(["--shards=1", "--slices=1"]);
+    let spec = flaky
+        .spec(2)
+        .with(["--shards=1", "--slices=1", "--weight=0.5"]);
     let cluster = Cluster::launch(TAMSIN, spec).await?;
     let (site, stays) = (cluster.site(1), stays(320));
     load(site, &stays[..160]).await?;
@@ -213,18 +216,12 @@ async fn every_route_says_that_the_members_are_missing() -> Result<()> {
 }
 
 #[tokio::test]
-async fn a_site_can_refuse_rather_than_answer_over_a_point_worse() -> Result<()> {
-    assert_eq!(
-        points_lost_in_a_storm("min_serving_share = 0.9").await?,
-        None
-    );
+async fn no_answer_in_a_storm_is_refused_or_over_a_point_worse() -> Result<()> {
+    for settings in ["", "min_serving_share = 0.9"] {
+        let lost = points_lost_in_a_storm(settings).await?;
+        assert!(lost <= 1.0, "a storm cost more than a point: {lost:.1}");
+    }
     Ok(())
-}
-
-#[tokio::test]
-async fn by_default_no_answer_in_a_storm_is_over_a_point_worse() {
-    let lost = points_lost_in_a_storm("").await.unwrap().unwrap_or(0.0);
-    assert!(lost <= 1.0, "a storm cost more than a point: {lost:.1}");
 }
 
 #[tokio::test]

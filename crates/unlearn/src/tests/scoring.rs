@@ -151,3 +151,14 @@ fn no_score_stays_on_the_disk_of_a_hospital_that_has_become_too_small_for_anothe
     site.settle();
     assert!(site.disk.paths("/data/score").is_empty());
 }
+
+#[test]
+fn a_hospital_that_has_become_too_small_to_score_states_no_score_of_its_erased_patients() {
+    for shards in [1, 2] {
+        let mut site = site(shards, true, PEOPLE);
+        assert!(score(&site).is_some());
+        site.erase(200..PEOPLE);
+        site.settle();
+        assert_eq!(score(&site), None);
+    }
+}
