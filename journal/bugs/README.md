@@ -6,6 +6,18 @@ There is one page for each bug: how it showed, its cause, the fix and its test, 
 
 These are among the [known issues](../../README.md#known-issues) and the [limits](../../docs/limits.md). Most are fixed in part, and their pages say what remains.
 
+- [A hub that is cut off keeps leasing after it was restored elsewhere](cut_off_hub_keeps_leasing_after_its_restore_elsewhere.md)
+- [A list of widely linked patients stops every hospital](list_of_widely_linked_patients_stops_every_hospital.md)
+- [A holder that comes back stops every hospital](returning_holder_stops_every_hospital.md)
+- [Lists from several hospitals stop all requests](lists_from_several_hospitals_stop_all_requests.md)
+- [A running site on a flapping line refuses most predictions](running_site_on_a_flapping_line_refuses_most_predictions.md)
+- [Clients that follow a list kill the site](followers_of_a_list_kill_the_site.md)
+- [A patient with very many stays kills a small site](patient_with_very_many_stays_kills_a_small_site.md)
+- [Waiting requests crowd out loads and other requests](waiting_erasures_crowd_out_loads_and_requests.md)
+- [A registry of national numbers shuts out other hospitals](registry_of_national_numbers_shuts_out_other_hospitals.md)
+- [A new leader refuses requests while it copies open erasures](new_leader_refuses_requests_while_it_copies_open_erasures.md)
+- [Erased stays of one patient hold up every start](erased_stays_of_one_patient_hold_up_every_start.md)
+- [One waiting command ends every long wait](one_waiting_command_ends_every_long_wait.md)
 - [A restored, removed hospital never rejoins a recovered ledger](restored_removed_hospital_never_rejoins.md)
 - [An erased patient's date of birth can be guessed](erased_patients_date_of_birth_can_be_guessed.md)
 - [Without a base, a storm's fence waits for members](../decisions/members-travel-apart.md#what-it-gained)

@@ -218,7 +218,9 @@ fn stays() -> impl Strategy<Value = Vec<Stay>> {
         any::<bool>(),
     );
     prop::collection::btree_map(
-        "[a-zé,][a-zé,\" ]{0,8}| [a-zé, ]{0,8}|\"[a-zé,\" ]{0,7}[a-zé,]",
+        "[a-zé,\" ]{1,9}".prop_filter("an id in quotation marks is refused", |id| {
+            !(id.trim_start().starts_with('"') && id.trim_end().ends_with('"'))
+        }),
         prop::collection::vec(hour, 1..5),
         1..4,
     )

@@ -45,10 +45,10 @@ const UNFINISHED: &str = "the load is unfinished; it is safe to run again";
 ///
 /// Everything is checked before anything is sent, so bad input changes nothing. Loading again is
 /// harmless. Given a whole federation, each file or folder named site-1, site-2, ... goes to the
-/// site of that name, and the command exits with 4 if a file is left over. A FHIR Patient's identifiers are linked first, so that erasing any of them
-/// erases the patient; with an admin's token, their systems are declared if they are new. The
-/// command exits with 4 if one of those links is a draft or stays withdrawn. It also does if a stay of
-/// a table has come under two patients.
+/// site of that name, and the command exits with 4 if a file is left over. A FHIR Patient's
+/// numbers and merges are sent first, as its chart, which erases nobody; with an admin's token,
+/// their systems are declared if they are new. The command exits with 4 if a chart opens a draft,
+/// or if one of its links stays withdrawn. It also does if a stay has come under two patients.
 ///
 /// It first shows what it has read: records, septic stays, and what is missing or out of range. It
 /// refuses a large load whose labels or units are grossly implausible.
