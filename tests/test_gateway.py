@@ -35,7 +35,7 @@ def gateway(net: Federation, certificate: Path, errors: list[int]) -> Iterator[s
             headers = {"Content-Type": self.headers.get("Content-Type")}
             reply = net.call("site-1", self.path, headers=headers, **({"data": data} if data else {}))
             # The status of a site of d5d8d780 lacks this field.
-            status, body = reply.status_code, reply.content.replace(b'"patients_unexplained":0,', b"")
+            status, body = reply.status_code, reply.content
             kind = reply.headers.get("Content-Type", "")
             if errors and reply.ok and self.path.split("?")[0] in CHANGES:
                 status, body, kind = errors.pop(0), b"<html>No.</html>", "text/html"
@@ -147,15 +147,3 @@ def test_the_python_client_notes_no_try_that_made_no_connection(
     with pytest.raises(tamsin.TamsinError, match="reference") as refusal:
         tamsin.Client.from_cluster(net.folder).erase(["anna"], reference="x" * 200)
     assert "earlier try" not in " ".join(refusal.value.__notes__)
-
-
-def test_an_earlier_site_is_not_told_that_nothing_was_restored(
-    federation: Callable[..., Federation], tmp_path: Path
-) -> None:
-    net, certificate = federation(1).start(), tmp_path / "gateway.pem"
-    with gateway(net, certificate, []) as url:
-        access = ["--ca", certificate, "--token-file", net.folder / "site-1/admin.token"]
-        command = [TAMSIN, "recover", url, "--nothing-restored", *access]
-        done = subprocess.run(command, check=False, capture_output=True, text=True)
-    assert "recovery_consented" not in net.call("site-1", "/v1/audit-trail").text
-    assert done.returncode == 1 and "earlier release" in done.stderr

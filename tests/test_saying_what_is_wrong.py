@@ -5,7 +5,9 @@ import glob
 import json
 import os
 import re
+import shutil
 import subprocess
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -66,6 +68,28 @@ def test_a_hub_that_does_not_lead_is_named_only_while_it_is_down(
     eventually(lambda: list(own()["hubs_unreachable"]) == [follower])
     net.start(follower)
     eventually(lambda: own()["hubs_unreachable"] == {})
+
+
+def test_in_a_halt_no_running_node_is_called_unreachable(federation: Callable[..., Federation]) -> None:
+    net = federation(2).start()
+    net.load("site-1", ["P1"])
+    net.kill("hub-1")
+    shutil.rmtree(net.folder / "hub-1/data")
+    net.launch("hub-1")
+    own = lambda: net.call("site-1", "/v1/status").json()
+    eventually(lambda: "tamsin recover" in (own()["trouble"] or ""))
+    command = [TAMSIN, "recover", net.folder / "site-1", "--nothing-restored", "--wait", "1s"]
+    refused = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert refused.returncode != 0 and "start it, or go on" not in refused.stderr, refused.stderr
+    time.sleep(4)  # An outage is named only after three seconds.
+    eventually(lambda: own()["hubs_unreachable"] == {})
+
+
+def test_a_removed_site_raises_no_alert_about_the_quorum(federation: Callable[..., Federation]) -> None:
+    net = federation(3).start()
+    tamsin("remove", net.folder, "site-3", "--yes")
+    eventually(lambda: "was removed" in (net.call("site-3", "/v1/status").json()["trouble"] or ""))
+    eventually(lambda: "\ntamsin_hubs_voting 1\n" in net.call("site-3", "/metrics").text)
 
 
 def test_a_leaders_clock_that_is_days_off_is_named(federation: Callable[..., Federation]) -> None:

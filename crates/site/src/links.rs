@@ -89,7 +89,7 @@ async fn converse(
     };
     tokio::select! {
         ended = wire::send_all(writer, queue) => ended,
-        ended = receive_all(&config.trust, hub, link, inbox, outbox, inputs) => ended,
+        ended = receive_all(&config.trust, hub, link, inbox, outbox, inputs, unreachable) => ended,
         never = lasting => never,
     }
 }
@@ -101,6 +101,7 @@ async fn receive_all(
     mut inbox: Inbox,
     outbox: mpsc::Sender<ToHub>,
     inputs: &mpsc::UnboundedSender<Input>,
+    unreachable: &Unreachable,
 ) -> io::Result<()> {
     let invalid = |problem| io::Error::new(io::ErrorKind::InvalidData, problem);
     _ = inputs.send(Input::Connected(link, hub, outbox));
@@ -126,6 +127,8 @@ async fn receive_all(
             message if has_greeted => Input::Message(link, Box::new(message), place),
             ToSite::Greeting => {
                 has_greeted = true;
+                // A leader that then turns this site away, as in a halt, has been reached all the same.
+                unreachable.note_link(hub);
                 Input::Greeted(link)
             }
             _ => return Err(invalid("the hub spoke before it greeted")),

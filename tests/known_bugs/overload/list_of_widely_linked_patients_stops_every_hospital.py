@@ -33,9 +33,14 @@ def check() -> str:
         prepare(c, "site-1", "/v1/links", {"links": links})
     c.settle()
 
-    predictions, requests = Probe(lambda: predicts(c, "site-3")), Probe(lambda: accepts_a_request(c, "site-4"))
+    predictions, requests = (
+        Probe(lambda: predicts(c, "site-3")),
+        Probe(lambda: accepts_a_request(c, "site-4")),
+    )
     lists = batches([identifiers[-1] for identifiers in persons], 10 if IS_CONTROL else 700)
-    statuses = {persist(c, "site-1", "/v1/erasure-lists", {"patient_ids": ids}, limit_s=60).status for ids in lists}
+    statuses = {
+        persist(c, "site-1", "/v1/erasure-lists", {"patient_ids": ids}, limit_s=60).status for ids in lists
+    }
     need(statuses <= {0, 202, 503}, f"set-up: the lists got {statuses}")
     refused = requests.stop().failures, predictions.stop().failures
     need(

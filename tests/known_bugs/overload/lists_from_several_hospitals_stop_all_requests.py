@@ -46,7 +46,9 @@ def check() -> str:
     with ThreadPoolExecutor(1 if IS_CONTROL else len(lists)) as pool:
         accepted = sum(pool.map(is_accepted, c.sites * 2, lists))
     outage_s = max(probe.stop().longest_outage_s for probe in probes)
-    figures = f"{accepted} of {len(lists)} lists were accepted, and single requests waited up to {outage_s:.0f} s"
+    figures = (
+        f"{accepted} of {len(lists)} lists were accepted, and single requests waited up to {outage_s:.0f} s"
+    )
     need(outage_s < 40, f"BUG: {figures}")
     return f"ok: {figures}"
 

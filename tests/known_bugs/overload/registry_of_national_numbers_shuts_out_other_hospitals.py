@@ -35,7 +35,12 @@ def check() -> str:
     load_bystanders(c, "site-3")
     patients, numbers = numbered("p", CHARTS), numbered("national|n", CHARTS)
     charts = [
-        {"id": patient, "numbers": [number], "sex": "male", "birth_date": f"{1930 + at % 60}-05-{10 + at % 19}"}
+        {
+            "id": patient,
+            "numbers": [number],
+            "sex": "male",
+            "birth_date": f"{1930 + at % 60}-05-{10 + at % 19}",
+        }
         for at, (patient, number) in enumerate(zip(patients, numbers, strict=True))
     ]
 
@@ -50,8 +55,13 @@ def check() -> str:
 
     known = 100 if IS_CONTROL else 24_000
     file = scratch() / "registry.csv"
-    file.write_text("\n".join(["patient_id", *shuffled(numbers[:known] + numbered("national|x", CHARTS - known))]))
-    predictions, requests = Probe(lambda: predicts(c, "site-3")), Probe(lambda: accepts_a_request(c, "site-3"))
+    file.write_text(
+        "\n".join(["patient_id", *shuffled(numbers[:known] + numbered("national|x", CHARTS - known))])
+    )
+    predictions, requests = (
+        Probe(lambda: predicts(c, "site-3")),
+        Probe(lambda: accepts_a_request(c, "site-3")),
+    )
     code, said = cli("registry", "send", c.dir / "site-4", "opt-out", file, "--first", "--yes", timeout=250)
     need(code in (0, 3), f"set-up: {said}")
     refused = requests.stop().failures, predictions.stop().failures

@@ -35,11 +35,19 @@ def check() -> str:
         prepare(c, "site-1", "/v1/erasure-lists", {"patient_ids": ids})
     c.until("the others are at work", lambda: accepts_a_request(c, "site-4") and predicts(c, "site-3"))
 
-    predictions, requests = Probe(lambda: predicts(c, "site-3")), Probe(lambda: accepts_a_request(c, "site-4"))
+    predictions, requests = (
+        Probe(lambda: predicts(c, "site-3")),
+        Probe(lambda: accepts_a_request(c, "site-4")),
+    )
     if not IS_CONTROL:
         c.start("site-2")
     # The probe's own requests keep a few erasures open.
-    c.until("the lists are complete", lambda: prepare(c, "site-1", "/v1/network")["backlog"]["open"] < 1000, 300, 2)
+    c.until(
+        "the lists are complete",
+        lambda: prepare(c, "site-1", "/v1/network")["backlog"]["open"] < 1000,
+        300,
+        2,
+    )
     outage_s, refused = requests.stop().longest_outage_s, predictions.stop().failures
     figures = f"another hospital's request waited {outage_s:.0f} s, and {refused} predictions were refused"
     need(outage_s < 16 and not refused, f"BUG: {figures}")

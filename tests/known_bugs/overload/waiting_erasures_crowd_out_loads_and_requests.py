@@ -41,7 +41,11 @@ def check() -> str:
         request_and_wait(c, patients)
         time.sleep(0.4)  # Requests that came all at once would be refused before they could wait.
     table = (HEADER + rows("newcomer", [1])).encode()
-    others = [("/v1/records", table, "text/csv"), ("/v1/erasures", {"patient_ids": ["nobody"]}), ("/v1/network",)]
+    others = [
+        ("/v1/records", table, "text/csv"),
+        ("/v1/erasures", {"patient_ids": ["nobody"]}),
+        ("/v1/network",),
+    ]
 
     def crowded_out() -> list[str]:
         return [request[0] for request in others if b"too many requests" in c.call("site-1", *request).body]

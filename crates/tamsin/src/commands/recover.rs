@@ -209,21 +209,16 @@ fn list(lost: &[(&str, LostLine)]) -> Result<()> {
 }
 
 async fn consent(site: &Client, recovery: &Recovery) -> Result<()> {
-    let name = site.name();
-    let unreachable = || format!("cannot reach {name}; start it, or go on --without it");
-    // Release d5d8d780 ignores that word. Its status is known by a field that it lacks.
-    if recovery.nothing_restored {
-        let status = retry_change(PATIENCE, || site.get::<serde_json::Value>("/v1/status"));
-        let status = status.await.with_context(unreachable)?;
-        ensure!(
-            status.get("patients_unexplained").is_some(),
-            "{name} runs an earlier release, which would take --nothing-restored for consent to a \
-             recovery; upgrade it, or run this at an upgraded site"
-        );
-    }
     let send = || site.send(site.request(Method::POST, "/v1/recovery").json(recovery));
-    let sent = retry_change(PATIENCE, send).await;
-    sent.map(drop).with_context(unreachable)
+    match retry_change(PATIENCE, send).await {
+        Err(error @ tamsin_client::Error::Unreachable { .. }) => {
+            Err(anyhow!(error).context(format!(
+                "cannot reach {}; start it, or go on --without it",
+                site.name()
+            )))
+        }
+        answered => Ok(answered.map(drop)?),
+    }
 }
 
 /// Another hospital may have left a site out, so this goes by the ledger and not by the arguments.
