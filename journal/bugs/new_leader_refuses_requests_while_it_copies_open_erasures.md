@@ -9,3 +9,4 @@
 **It is open.** No fix has been tried. A new request should wait only for its own copy and for the start of the era.
 
 **The test.** [Its script](../../tests/known_bugs/overload/new_leader_refuses_requests_while_it_copies_open_erasures.py) is an expected failure, which runs only [on demand](../../tests/known_bugs/README.md).
+It has not yet been seen to fail. With 500,000 erasures, its one run had the request accepted after 6.5 s, which is within the 8 s that a site gives a call. It now has a million, and has not been run to its end at that size.

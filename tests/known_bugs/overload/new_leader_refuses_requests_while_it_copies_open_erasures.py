@@ -1,4 +1,4 @@
-"""Half a million erasures wait for a hospital that is away, and the leader of three hubs dies.
+"""A million erasures wait for a hospital that is away, and the leader of three hubs dies.
 Another hub takes over at once, but requests get 503 for ten seconds or more, although enough keepers are saving.
 
 It breaks promises 20 and 174 (requests are taken while a minority of the hubs is dead).
@@ -24,7 +24,7 @@ from heavy_use import (
 
 
 def check() -> str:
-    c, patients = DefaultCluster(3, 3), numbered("p", 500_000)
+    c, patients = DefaultCluster(3, 3), numbered("p", 1_000_000)
     load_bystanders(c, "site-1")
     load_patients(c, "site-3", patients)
     c.settle()
