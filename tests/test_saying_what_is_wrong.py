@@ -86,7 +86,7 @@ def test_in_a_halt_no_running_node_is_called_unreachable(federation: Callable[..
 
 
 def test_a_removed_site_raises_no_alert_about_the_quorum(federation: Callable[..., Federation]) -> None:
-    net = federation(3).start()
+    net = federation(3, "--approvals", "1").start()
     tamsin("remove", net.folder, "site-3", "--yes")
     eventually(lambda: "was removed" in (net.call("site-3", "/v1/status").json()["trouble"] or ""))
     eventually(lambda: "\ntamsin_hubs_voting 1\n" in net.call("site-3", "/metrics").text)
