@@ -9,7 +9,7 @@ The journal says why Tamsin is built as it is. Each page has a problem, the opti
 | [reviews/](reviews/README.md) | Independent tests and second readings, and which targets were met or missed. |
 | [bugs/](bugs/README.md) | One page for each bug: how it showed, its cause, the fix and its test. |
 
-[Where the release stands](reviews/where-the-release-stands.md) has each target of 0.2.0, met or missed, with the present bottleneck and every check.
+[Where the release stands](reviews/where-the-release-stands.md) has each target of 0.2.0, met or missed, with the present bottleneck. [The latest outside tests](reviews/outside-tests-of-0718e156.md) say which bugs are open.
 
 ## The decisions that shaped the system
 
@@ -36,6 +36,11 @@ Accuracy is in points of AUROC. Each figure is of the commit and the machine tha
 
 A figure is of the commit named beside it, and [the benchmarks](../docs/benchmarks.md) have the current ones. [The changelog](../CHANGELOG.md) says what each release was.
 "The starting design" is the sketch that we had before any code, and F is the cost of one full retrain. The pages use today's names, but quote commands as they were run; [the words](the-words.md) translates the older ones.
+
+### Mending the wrong answers of 0718e156
+
+[The outside tests of 0718e156](reviews/outside-tests-of-0718e156.md) has what each pass found, what is open, and every check.
+
 
 ### Work for 0.2.0
 

@@ -2,7 +2,7 @@
 
 This page sets 0.2.0 against its targets, and lists every check. A first attempt at this work [was lost](work-that-was-lost.md), so the second had a third of the time and took on less.
 
-**No known bug loses data or gives a wrong answer. Nearly every target of speed and size is missed.**
+**Nearly every target of speed and size is missed.** We also wrote here that no known bug lost data or gave a wrong answer. [Outside tests](outside-tests-of-0718e156.md) then found dozens.
 
 ## The present bottleneck
 

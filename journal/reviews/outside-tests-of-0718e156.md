@@ -1,0 +1,59 @@
+# What did outside tests find in 0718e156, and in the fixes after it?
+
+Outside tests found about 90 bugs in 0718e156, most of them with no fault at all. We took the wrong answers first: the forked client, persons, members, backups, exports and proofs. Overload and speed come next.
+[The known issues](../../README.md#known-issues) list what is open.
+
+## How many each pass found
+
+Each pass was made by a tester who had not written the code. A find counts if it repeated on unchanged programs, and passed with its trigger left out.
+
+| pass | program | finds | bred by a fix | still open |
+|---|---|---|---|---|
+| Hubs and sites under faults | c17fbd20 | 5 | 1, of the work for 0.2.0 | [a hub that is cut off](../bugs/cut_off_hub_keeps_leasing_after_its_restore_elsewhere.md), [a flapping line](../bugs/running_site_on_a_flapping_line_refuses_most_predictions.md) |
+| Clients and connectors | c17fbd20 | 15 | 1, of the work for 0.2.0 | [a successor's stay](../bugs/successor_drops_the_right_copy_of_a_stay.md), and two kinds of key at sign-in. One find is documented behaviour |
+| The operator's tools | c17fbd20 | 12, of which the clients' test shared 2 | 0 | [a site on another machine](../bugs/site_that_wrote_on_another_machine_says_not_found.md), [a repeat's case](../bugs/export_gives_a_lost_request_the_case_of_its_repeat.md) |
+| The fixes of the clients | fa4b785f | 5 | 3 | none |
+PASSES
+
+The mends of the last four passes' finds have their own tests, but no outside test has tried them.
+
+## What held
+
+- An independent checker judged seven runs on c17fbd20, with 277,000 requests and 593 faults. Six broke nothing. The seventh flagged two promises because the checker gave its twin two loads that the site had refused, so that run has no verdict on exactness.
+- Two partial runs of the promise check (seeds 9104 and 9109) had no violation.
+- Runs of 214,302 and 659,223 erasures under changes of leader matched an exact oracle.
+- 72 random sequences of successions, recoveries, restores, power losses and upgrades lost no record and no erasure. Four of the first 22 ended with a failed audit of an honest site, whose reason the script cut off. That did not recur in about 50 runs, and is not traced.
+- Five runs of the Python client and a Python learner under faults passed, two of them on Ray. One seed first failed twice on its wait of 120 s, since a frozen worker is given ten minutes. The later runs gave workers 30 s.
+
+## The leads that were tried
+
+| lead | result |
+|---|---|
+| An old and a restored machine both serve as one site. | It was real, and is [fixed](../bugs/paused_site_confirms_a_load_that_the_ledger_never_notes.md). |
+| A recovery opens a cancelled draft again, and a fast clock bars a chart's correction. | Both were real, and are fixed. |
+| The advice is wrong in a halt. | It was real, and is [fixed](../bugs/advice_is_wrong_in_a_halt_and_at_a_removed_site.md). |
+| An old consent to a recovery is used again. | It did not show in eight variants. |
+| A limit on age stalls under faults. | It did not show in one run of 28,063 requests. |
+| A restarted hub does not vote for 90 s. | It did not show in 79 restarts, of which the slowest took 3.2 s. |
+| etcd 3.5 loses a write. | With 3.5.1, 51 faults and 3,460 erasures lost nothing. Later versions, and a power loss inside etcd, were not tried. |
+| A newcomer says `records_missing`. | It did not show in seven directed cases. We found a cause by reading, and fixed it. |
+
+## Leads that nobody has followed
+
+- `MaxAbsScaler(clip=True)` and the isotonic calibration of trees differ from their exports on about 3% of rows. A site's probe may catch them.
+- `tamsin load` exits with 0 when a correction is left out and needs `--as-of`.
+- Tables take ids with curly quotation marks, soft hyphens or brackets, such as `['0123']`.
+- A `.psv` file with several encounters and no `patient_id` becomes one patient.
+- A successor has no limit on age although its predecessor had one, and nothing says so.
+- `tamsin join` does not sync the parent of its new folder, and `tamsin invite` does not sync its file.
+- A site that is frozen between its welcome and its first lease would not notice that another ran in its place.
+- A site that starts itself again leaves its Python worker as a zombie.
+- No unit test of the hub runs the database's merging thread any more.
+- No outside test has tried a hospital with over 1,048,576 patients, Python learners across the upgrade, or backups during a partition.
+
+## The checks
+
+| check | commit | result |
+|---|---|---|
+| `.ci/run` on half of a machine whose load was 100 to 380 | 4bb29edc | We stopped it after half an hour, because one test was known to fail. Until then it had passed the lints, 119 Rust tests and about 45% of the Python tests. |
+CHECKS
