@@ -80,8 +80,8 @@ def test_the_client(federation):
     assert site.link([["x", "y"], ["y", "z"], ["x", "z"]]) == tamsin.Linked([], [], [])
     assert site.withdraw_links([["v", "w"], ["x", "z"]]) == [1]
     assert len(site.link([["a", "x"]]).drafts) == 1
-    [opened] = site.approve_drafts(site.drafts(review=True))
-    assert site.wait([opened])[0].state == "complete"
+    opened = site.approve_drafts(site.drafts(review=True))
+    assert [erasure.state for erasure in site.wait(opened)] == ["complete"] * 3
     with pytest.raises(tamsin.TamsinError, match="erased"):
         site.withdraw_links([["y", "z"]])
 
