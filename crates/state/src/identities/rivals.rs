@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use itertools::{Itertools, iproduct};
 use tamsin_protocol::{
     Author, CARRIERS_MAX, Identifier, LinkState, ListMark, PairRemark, PatientLink, Position,
-    Pseudonym, Remark, SiteId,
+    Pseudonym, Relation, Remark, SiteId,
 };
 
 use super::stated::Identities;
@@ -220,9 +220,16 @@ impl Identities<'_> {
             let members = persons
                 .entry(erased)
                 .or_insert_with(|| &self.erased_person(erased).ids | person);
-            !members
-                .iter()
-                .any(|&member| self.has_had_draft(spared, member))
+            // The draft of another erased number has asked whose that number is, and not whose the chart is.
+            let counts = |&&member: &&Pseudonym| {
+                member == rivals.number
+                    || self
+                        .graph
+                        .charts_with(member)
+                        .all(|it| it.2 != Relation::Number)
+                    || self.graph.get(ends(member, rivals.number)).is_some()
+            };
+            !(members.iter().filter(counts)).any(|&member| self.has_had_draft(spared, member))
                 && !self.is_one_draft_enough(rivals)
                 && drafted.insert((spared, members.first().copied()))
         });
