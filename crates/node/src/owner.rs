@@ -23,7 +23,7 @@ pub const PREFIX: &str = "written-by-";
 /// Comes between the key and the format. Earlier releases show it in their refusal.
 const BEFORE_FORMAT: &str = ".needs-a-release-that-reads-format-";
 /// Raise this whenever the last release would misread anything that a node now writes.
-pub(crate) const FORMAT: u32 = 4;
+pub(crate) const FORMAT: u32 = 5;
 
 /// What the name of a mark says.
 pub struct Mark<'a> {
@@ -102,7 +102,7 @@ pub fn claim(folder: &Path, node: &str, identity: &VerifyingKey) -> Result<(), E
 pub fn require_no_restore(folder: &Path) -> Result<(), Error> {
     let note = folder.join(RESTORE_UNDER_WAY);
     require(
-        !note.exists(),
+        !tamsin_files::exists(&note).map_err(Error::file(&note))?,
         format_args!(
             "a restore of this node is under way or was cut short; run `tamsin restore` again, or \
              delete {} to go without the rest of it",

@@ -375,6 +375,15 @@ impl Holdings {
         seals
     }
 
+    /// Whether what is confirmed stands for all these holdings. It does not if another machine has run as
+    /// this site since a load read what to build on.
+    pub(super) fn covers(&self, holdings: &[(Pseudonym, Holding)]) -> bool {
+        let is_covered = |(patient, held): &(Pseudonym, Holding)| {
+            (self.confirmed.get(patient)).is_none_or(|confirmed| confirmed.accounts_for(held))
+        };
+        holdings.iter().all(is_covered)
+    }
+
     pub(super) fn owe(&mut self, pseudonym: Pseudonym) {
         self.refuse(&[pseudonym]);
         self.owed.entry(pseudonym).or_default();
@@ -437,6 +446,14 @@ impl Holdings {
             .copied()
             .filter(|&pseudonym| self.lacks(pseudonym, held(pseudonym)))
             .collect()
+    }
+
+    /// Of how many in a hundred patients the disk lacks something. Pseudonyms are random, so the first
+    /// thousand stand for a large hospital.
+    pub(super) fn percent_lost(&self, disk: &dyn Disk) -> u8 {
+        let sample = || self.confirmed.keys().take(1_000);
+        let lost = sample().filter(|&&it| self.lacks(it, disk.holding(it)));
+        (100 * lost.count() / sample().count().max(1)) as u8
     }
 
     /// The same patients, each with what was confirmed.

@@ -1,6 +1,6 @@
 """A table files Anna's stay under Bob. The source moves the stay to her and corrects its pulse, and the next table has it so. Her erasure completes with no draft, and Bob's copy stays in the model.
 
-This is a limit of promise 9 at a hospital that has not declared its encounter ids unique. The same two tables may be of strangers who
+This is a limit of promise 9 at a hospital that numbers each patient's stays, as the id `2` may do. The same two tables may be of strangers who
 each have a stay of that name.
 
 With `control`, the hospital has declared them unique."""
@@ -20,8 +20,8 @@ def check() -> str:
         settings.write_text("unique_encounter_ids = true\n" + settings.read_text())
         c.start("site-1")
         c.settle()
-    put(c, "site-1", rows("bob", [1, 2], "V-7781"))
-    put(c, "site-1", rows("anna", [1, 2], "V-7781", hr=81))
+    put(c, "site-1", rows("bob", [1, 2], "2"))
+    put(c, "site-1", rows("anna", [1, 2], "2", hr=81))
     need(erase(c, "site-1", "anna")[0]["state"] == "complete", "set-up: the erasure is open")
     has_draft = within(8, lambda: c.ask("site-1", "/v1/drafts")["drafts"])
     need(has_draft or not holds(c, "site-1", "bob"), "BUG: the other copy of her stay is kept, with no draft")

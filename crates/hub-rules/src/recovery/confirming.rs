@@ -1,6 +1,6 @@
 //! Holds each reply back until a quorum of the keepers has saved what it reports.
 
-use tamsin_protocol::{Millis, Reach, Reply, SiteId, ToSite, time_for_list};
+use tamsin_protocol::{CallId, Millis, Reach, Reply, SiteId, ToSite, time_for_list};
 use tamsin_state::State;
 
 use super::keeping::{Keeping, Mark};
@@ -98,7 +98,11 @@ impl Held {
             return false;
         }
         let has_quorum = keeping.kept.covers(self.rests_on);
-        if !has_quorum && !is_own_quorum(state, self.site) {
+        // A newcomer that stored records before it was told that its disk is whole would meet a recovery
+        // like an emptied site, and have to write everything off.
+        let is_early =
+            self.report == Report::Decision && keeping.is_unvouched_newcomer(state, self.site);
+        if (!has_quorum || is_early) && !is_own_quorum(state, self.site) {
             return false;
         }
         // A site gets no receipt for a step, so even one that is its own quorum needs the page.
@@ -173,6 +177,12 @@ impl Confirmations {
                 }
             }
         }
+    }
+
+    /// Whether the reply to `call` is being held back.
+    pub(crate) fn withholds(&self, link: LinkId, call: CallId) -> bool {
+        let mut own = self.held.iter().filter(|held| held.link == link);
+        own.any(|held| matches!(held.message, ToSite::Reply(id, _) if id == call))
     }
 
     pub(crate) fn forget(&mut self, link: LinkId) {

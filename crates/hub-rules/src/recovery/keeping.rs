@@ -181,6 +181,15 @@ impl Keeping {
         self.has_caught_up(state, site) || newcomer.is_some_and(is_not_needed)
     }
 
+    /// Whether `site` is a newcomer that cannot be told yet that its disk is whole.
+    pub(super) fn is_unvouched_newcomer(&self, state: &State, site: SiteId) -> bool {
+        let is_newcomer = self
+            .savers
+            .get(&site)
+            .is_some_and(|saver| saver.is_newcomer);
+        is_newcomer && !self.may_vouch_for_copies(state, site)
+    }
+
     /// Whether `site` is connected, has been heard lately, and saves the pages that it is sent.
     pub(crate) fn is_sound(&self, now: Millis, site: SiteId) -> bool {
         self.savers.get(&site).is_some_and(|saver| {
@@ -314,6 +323,11 @@ impl Keeping {
                     .collect(),
             )
         })
+    }
+
+    /// Whether a quorum has saved a copy of every request so far.
+    pub(crate) fn has_every_request(&self, state: &State) -> bool {
+        self.kept.reach.requests >= state.reach().requests
     }
 
     /// The size of the newest head that a quorum has saved.

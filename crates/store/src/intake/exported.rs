@@ -195,8 +195,17 @@ impl Chart {
         if standing.age == Age::Current {
             return only_adds || had_stored_values;
         }
-        // The series may be of any age, so it must not touch anything that was ever taken back.
-        let undoes_nothing = cells.iter().all(|cell| count_of(cell).is_none())
+        // The series may be of any age, so it must not touch anything that was ever taken back. But a stay
+        // that no series is known to have given has true counts, and a series may show more versions.
+        let corrections = &sent.provenance.corrected;
+        let has_later_version = |cell: &CellChange, count: u32| {
+            let key = (cell.hour, cell.column);
+            let shown = corrections.partition_point(|&it| it <= key)
+                - corrections.partition_point(|&it| it < key);
+            sources.is_none() && had_stored_values && cell.had_value && shown >= count as usize
+        };
+        let undoes_nothing = (cells.iter())
+            .all(|cell| count_of(cell).is_none_or(|count| has_later_version(cell, count)))
             && (cells.is_empty() || !self.is_removed(encounter));
         undoes_nothing
             && match sources {
@@ -253,7 +262,11 @@ impl Chart {
         let times = self.times(encounter);
         let is_older = match as_of.labels_ms {
             Some(_) => is_later(times.labels_ms, as_of.labels_ms),
-            None => is_replaced || standing.age == Age::Older,
+            None => {
+                is_replaced
+                    || standing.age == Age::Older
+                    || self.history.has_later_labelling(encounter, as_of)
+            }
         };
         // Without times, a correction has that of its arrival, which is later than its export.
         let may_skip_hours = standing.continues && as_of.labels_ms.is_none();

@@ -113,6 +113,7 @@ impl Chart {
         if changes.have_older_values(&times, as_of)
             || changes.have_older_labels(&times, as_of, is_vouched_for)
             || may_be_replaced
+            || (is_relabelled && self.history.has_later_labelling(encounter, as_of))
         {
             return Err(StayRefusal::Outdated);
         }
@@ -121,7 +122,9 @@ impl Chart {
             && self.is_removed_unknown_to(encounter, sent);
         let lacks_time =
             self.lacks_time(encounter, &(&changes.of_values | &changes.of_labels), as_of);
-        if !is_vouched_for && (!is_explained || ignores_removal || lacks_time) {
+        // The sender's word stands for a time only if it removes the whole stay, as one that is misfiled.
+        let is_excused = is_vouched_for && (!lacks_time || revision.rows.is_empty());
+        if !is_excused && (!is_explained || ignores_removal || lacks_time) {
             return Err(StayRefusal::Blind);
         }
 
@@ -194,6 +197,7 @@ impl Chart {
             is_vouched_for,
         };
         self.note_labelling(encounter, load);
+        self.history.note_labelled(encounter, as_of.labels_ms);
         if as_of.values_ms.is_some() {
             let hours = revision.rows.iter().map(|row| row.hour);
             self.history.note_stated(encounter, hours);
