@@ -125,6 +125,10 @@ fn both_ways<'a>(pairs: impl IntoIterator<Item = &'a Ends>) -> impl Iterator<Ite
 #[derive(Default)]
 struct History {
     erased: Patients,
+    /// The pairs that a request has crossed, or whose drafts were approved.
+    joined: BTreeSet<Ends>,
+    /// The identifiers whose records have been in a draft, by this history's word or a lost one's.
+    had_records: Patients,
     erased_at: BTreeMap<Pseudonym, Position>,
     /// Each chart with all that it has ever named as merged.
     merged: BTreeSet<Ends>,
@@ -182,7 +186,10 @@ impl Charts {
                             self.ever_had.insert(word.ends);
                         }
                         LinkState::Cancelled => _ = self.history.cancelled.insert(word.ends),
-                        LinkState::Restored => _ = self.history.linked.insert(word.ends),
+                        LinkState::Restored => {
+                            self.history.linked.insert(word.ends);
+                            self.history.joined.insert(word.ends);
+                        }
                         _ => {}
                     }
                 }
@@ -213,8 +220,17 @@ impl Charts {
     }
 
     fn note(&mut self, &PairRemark { mut ends, remark }: &PairRemark) {
-        let Remark::Evidence(said) = remark else {
-            return;
+        let said = match remark {
+            Remark::Evidence(said) => said,
+            Remark::Crossed { .. } => {
+                self.history.joined.insert(ends);
+                return;
+            }
+            Remark::EnrolledEnd { is_lesser } => {
+                self.history.had_records |= Patients::from_iter([ends[usize::from(!is_lesser)]]);
+                return;
+            }
+            _ => return,
         };
         if !said.chart_is_lesser {
             ends.reverse();
@@ -326,6 +342,17 @@ impl Charts {
                     .zip(history.erased_at.get(&chart))
                     .is_some_and(|(lost, &erased)| !lost.precedes(erased))
         };
+        // An erased chart of theirs counts with all that was erased as one with it, and officers approve by chance.
+        let is_muddled = |erased: Pseudonym| {
+            let mut joined = Vec::from_iter(both_ways(&history.joined));
+            joined.retain(|ends| ends.iter().all(|&end| history.erased.has(end)));
+            let is_plain =
+                |id| is_theirs(&id) && Patients::number(id) < FIRST_CHART + PEOPLE * HOSPITALS;
+            is_theirs(&erased)
+                && !closure([erased].into_iter().collect(), &joined)
+                    .pseudonyms()
+                    .all(is_plain)
+        };
         // Such a chart may be another patient's, until an officer has decided that.
         let waits = |&chart: &Pseudonym| {
             let merged = history
@@ -340,7 +367,7 @@ impl Charts {
             && !said.iter().any(waits)
             && !history.erased.has(number)
             && said.iter().all(|&chart| self.surely_carries(chart, number))
-            && !history.erased.pseudonyms().any(|erased| is_theirs(&erased))
+            && !history.erased.pseudonyms().any(is_muddled)
             && !history
                 .cancelled
                 .iter()
@@ -411,7 +438,7 @@ impl Charts {
         self.ways().filter(move |&[from, to]| {
             erased.has(from)
                 && (CHARTS - erased).has(to)
-                && (enrolled.has(to) || !was_unmerged([from, to]))
+                && ((enrolled | self.history.had_records).has(to) || !was_unmerged([from, to]))
         })
     }
 

@@ -221,12 +221,14 @@ impl Identities<'_> {
                 .entry(erased)
                 .or_insert_with(|| &self.erased_person(erased).ids | person);
             // The draft of another erased number has asked whose that number is, and not whose the chart is.
+            let is_number = |member| {
+                let relations = self.graph.charts_with(member).map(|it| it.2).collect_vec();
+                !relations.contains(&Relation::Own)
+                    && relations.iter().any(|&it| it >= Relation::Number)
+            };
             let counts = |&&member: &&Pseudonym| {
                 member == rivals.number
-                    || self
-                        .graph
-                        .charts_with(member)
-                        .all(|it| it.2 != Relation::Number)
+                    || !is_number(member)
                     || self.graph.get(ends(member, rivals.number)).is_some()
             };
             !(members.iter().filter(counts)).any(|&member| self.has_had_draft(spared, member))
