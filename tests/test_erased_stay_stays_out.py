@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 import pytest
-from federation import Federation
+from federation import Federation, eventually
 from federation import tamsin as command
 
 import tamsin
@@ -115,3 +115,23 @@ def test_an_erased_stay_stays_out_of_a_chart_that_was_ever_merged_with_its_own(
         charts = [{"id": "emergency", "merged": [merge] if merge else []}]
         net.persist("site-1", "/v1/charts", json={"charts": charts})
     assert [fate(net, TABLE, id, "V-7781") for id in ["anna", "stranger"]] == ["suppressed", "stored"]
+
+
+@pytest.mark.parametrize("mistake", [{"numbers": ["national|7"]}, {"merged": ["anna"]}, None])
+def test_a_stay_that_was_filed_under_a_stranger_loads_under_its_patient(
+    net: Federation, mistake: dict | None
+) -> None:
+    """Bob had her number on his chart, was merged with her, or has her number by a feed's link."""
+    command("systems", "declare", net.folder / "site-1", "national")
+    anna = {"id": "anna", "numbers": ["national|7"], "birth_date": "1950-03-04"}
+    bob = {"id": "bob", "numbers": ["national|8"], "birth_date": "1988-11-23"}
+    net.persist("site-1", "/v1/charts", json={"charts": [anna, bob | (mistake or {})]})
+    if not mistake:
+        token = command("token", "create", net.folder / "site-1", "feed", "--role", "load").split()[0]
+        links = {"links": [[id, "national|7"] for id in ["anna", "bob"]]}
+        headers = {"Authorization": f"Bearer {token}"}
+        eventually(lambda: net.call("site-1", "/v1/links", json=links, headers=headers).ok)
+    fate(net, TABLE, "bob", "V-7781")
+    net.persist("site-1", "/v1/charts", json={"charts": [bob]})
+    tamsin.Client.from_cluster(net.folder).erase_stays([("bob", "V-7781")])
+    assert fate(net, TABLE, "anna", "V-7781") == "stored"

@@ -162,3 +162,17 @@ def test_a_chart_that_is_linked_to_a_waiting_list_is_not_cleared_for_a_file(net:
     admit(net, "site-1|anna", ANNA, HERS)
     reply = net.persist("site-1", "/v1/model/inputs/clearance", json={"patient_ids": ["anna", "bystander"]})
     assert reply["cleared"] == [False, True]
+
+
+def test_a_repeat_that_needs_an_approval_opens_no_cancelled_draft(net: Federation) -> None:
+    request = {"patient_ids": [HERS], "reference": "DSR-1"}
+    admit(net, "site-1|anna", ANNA, HERS)
+    admit(net, "site-2|bob", BOB, HERS)
+    net.persist("site-1", "/v1/erasures", json=request)
+    for draft in drafts(net):
+        net.persist("site-1", f"/v1/drafts/{draft['id']}/cancel", json={})
+    waiting = net.call("site-3", "/v1/erasures", json=request | {"draft_only": True}).json()["draft"]
+    token = tamsin("token", "create", net.folder / "site-3", "ben", "--role", "erase").split()[0]
+    approve, headers = f"/v1/drafts/{waiting}/approve", {"Authorization": f"Bearer {token}"}
+    eventually(lambda: net.call("site-3", approve, json={}, headers=headers).ok)
+    assert drafts(net) == []

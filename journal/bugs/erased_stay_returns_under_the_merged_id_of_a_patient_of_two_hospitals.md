@@ -6,6 +6,9 @@
 
 **The cause.** A load took the patient's other ids from the preview of an erasure, which has only those that would be erased unseen.
 
-**The fix.** A load asks for all the ids that anybody has linked with the patient's, or that this hospital has ever merged with it. The encounter's id is the proof there, so the wider search keeps no stranger's stay out.
+**The fix.** A load asks for all the ids that anybody has linked with the patient's, or that this hospital has ever merged with it. The first version searched too widely, and [kept a stranger's stay out](corrected_number_keeps_a_strangers_stay_out_for_good.md).
 
 **The test.** `test_an_erased_stay_stays_out_of_a_chart_that_was_ever_merged_with_its_own` in `tests/test_erased_stay_stays_out.py`.
+
+**What is left.** If the table comes before the merge, the copy [stays stored](../../tests/known_bugs/stays/erased_stay_is_stored_if_its_table_precedes_the_merge.py). A site keeps an encounter's id only as a hash with its patient's pseudonym, so it has nothing to compare when the merge comes.
+A fix needs a hash of the erased id alone that outlasts the patient's frame. As an alias in the ledger it would change every stay's certificate, and in the audit trail it needs a new kind of line. Neither was built.

@@ -5,7 +5,9 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use itertools::Itertools;
 use tamsin_client::shapes::{IDS_MAX, Request, Timestamp};
 use tamsin_office::{Patients, in_file_order};
-use tamsin_protocol::{Asker, ErasureStatus, LogIndex, Pseudonym, WaitingLink};
+use tamsin_protocol::{
+    Asker, ErasureOrder, ErasureStatus, LogIndex, Occasion, Pseudonym, Tag, WaitingLink,
+};
 
 use crate::app::App;
 use crate::review::Review;
@@ -60,23 +62,44 @@ pub async fn with_the_rest_of_draft(
     Ok(statuses)
 }
 
-/// Those of `ids` that this site has already acknowledged under this case, or to this sender if there is none.
-pub fn repeated(
-    app: &App,
-    who: &str,
-    reference: Option<&str>,
-    ids: &[Pseudonym],
-) -> HashSet<Pseudonym> {
-    let is_same = |earlier: &Request| {
-        let is_same_case = match reference {
-            Some(_) => earlier.reference.as_deref() == reference,
-            None => earlier.requested_by == who,
+/// What shows the hubs which orders of a request only repeat earlier ones.
+pub struct Occasions {
+    case: Option<Tag>,
+    repeated: HashSet<Pseudonym>,
+}
+
+impl Occasions {
+    /// Finds those of `ids` that this site had acknowledged `before` under this case, or to this sender if there is none.
+    pub fn of(
+        app: &App,
+        who: &str,
+        reference: Option<&str>,
+        ids: &[Pseudonym],
+        before: Timestamp,
+    ) -> Self {
+        let is_same = |earlier: &Request| {
+            let is_same_case = match reference {
+                Some(_) => earlier.reference.as_deref() == reference,
+                None => earlier.requested_by == who,
+            };
+            is_same_case && earlier.requested_at < before && !app.office.was_unconfirmed(earlier)
         };
-        is_same_case && !app.office.is_noted_as_unconfirmed(earlier)
-    };
-    let ids = in_file_order(ids.iter().copied());
-    ids.filter(|&id| app.office.requests(id).iter().any(is_same))
-        .collect()
+        let ids = in_file_order(ids.iter().copied());
+        Self {
+            case: reference.map(|text| app.site.tag_of(&format!("case {text}"))),
+            repeated: ids
+                .filter(|&id| app.office.requests(id).iter().any(is_same))
+                .collect(),
+        }
+    }
+
+    pub fn mark(&self, mut orders: Vec<ErasureOrder>) -> Vec<ErasureOrder> {
+        for order in &mut orders {
+            let (case, is_repeat) = (self.case, self.repeated.contains(&order.pseudonym));
+            order.occasion = Occasion { case, is_repeat };
+        }
+        orders
+    }
 }
 
 /// The erasures of all the identifiers of some erased persons.

@@ -293,8 +293,14 @@ async fn approve_list(
     if !list.was_searched {
         app.site.note_unsearched(list.patients.asked()).await?;
     }
-    let requester = app.site.tag_of(&list.request.requested_by);
-    let reply = submit(app, review.orders(requester), options).await?;
+    let (asker, case) = (
+        &list.request.requested_by,
+        list.request.reference.as_deref(),
+    );
+    let (asked, asked_at) = (list.patients.asked(), list.request.requested_at);
+    let occasions = askers::Occasions::of(app, asker, case, asked, asked_at);
+    let orders = occasions.mark(review.orders(app.site.tag_of(asker)));
+    let reply = submit(app, orders, options).await?;
     app.office.submitted(id, who);
     app.deposits.deposit_briefly().await;
     Ok(reply)

@@ -6,12 +6,12 @@ use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use tamsin_protocol::{
-    CARRIERS_MAX, Identifier, PERSON_IDENTIFIERS_MAX, Pseudonym, Relation, SiteId,
+    CARRIERS_MAX, Identifier, PERSON_IDENTIFIERS_MAX, PatientLink, Pseudonym, Relation, SiteId,
 };
 
 use super::stated::{Identities, PAIRS_AN_ANSWER};
-use crate::State;
 use crate::persons::links::Carrier;
+use crate::{Pair, State};
 
 /// The search around one patient ends once it has found this many identifiers.
 const NAMESAKES_MAX: usize = 16 * PERSON_IDENTIFIERS_MAX;
@@ -32,16 +32,6 @@ impl State {
 
 impl Identities<'_> {
     fn namesakes(&self, hospital: SiteId, patient: Pseudonym) -> Vec<Identifier> {
-        // A chart that has dropped a merge looks like one that has dropped a number.
-        let may_be_merge = |relation| matches!(relation, Relation::Merged | Relation::Former);
-        let joins = |said: &Carrier| {
-            said.evidence.hospital == hospital
-                && (said.evidence.is_local
-                    || self
-                        .graph
-                        .charts_at(said.number, hospital)
-                        .any(may_be_merge))
-        };
         let mut found = BTreeMap::new();
         self.graph.search(patient, |from, to, _| {
             let is_placeholder = |id| self.graph.neighbours(id).nth(2 * CARRIERS_MAX).is_some();
@@ -49,7 +39,7 @@ impl Identities<'_> {
                 return false;
             }
             let pair = self.pair(from, to);
-            let follows = pair.has_link() || pair.carriers().iter().any(joins);
+            let follows = self.are_namesakes(hospital, &pair);
             found.extend(
                 pair.summary()
                     .filter(|_| follows)
@@ -62,5 +52,47 @@ impl Identities<'_> {
         let erased = ways
             .filter_map(|step| Some(reached.word_of_step(&self.graph, step)?.identifier(step[1])));
         found.into_values().chain(erased).sorted().dedup().collect()
+    }
+
+    /// A stay that was filed under a stranger has the same encounter id, and must be loaded under its patient. So a number
+    /// that two charts merely have or had does not count, nor a merge that was taken back from a chart that differs.
+    fn are_namesakes(&self, hospital: SiteId, pair: &Pair) -> bool {
+        let Some(&first) = pair.words().first() else {
+            return false;
+        };
+        let is_one_system = first.systems[0] == first.systems[1];
+        let names_a_merge = |id| {
+            self.graph
+                .charts_at(id, hospital)
+                .contains(&Relation::Merged)
+        };
+        let joins = |word: PatientLink| {
+            let are_own_ids = is_one_system || first.ends.iter().all(|&end| pair.is_local_end(end));
+            !word.is_suggestion()
+                && (!pair.is_list_limited(&word)
+                    || are_own_ids
+                    || first.ends.into_iter().any(names_a_merge))
+        };
+        let differs = |said: &Carrier| {
+            let others = self
+                .graph
+                .charts_with(said.number)
+                .map(|(_, chart, _)| chart);
+            let others = others
+                .filter(|&chart| chart != said.chart)
+                .take(CARRIERS_MAX);
+            let mut theirs = others.flat_map(|chart| self.graph.said_of(chart, said.number));
+            theirs.any(|other| other.evidence.traits.contradict(said.evidence.traits))
+        };
+        let is_merge = |said: &Carrier| match said.evidence.relation {
+            // A chart that has dropped a merge looks like one that has dropped one of its hospital's numbers.
+            Relation::Former => (said.evidence.is_local || is_one_system) && !differs(said),
+            _ => names_a_merge(said.number),
+        };
+        let mut said = pair
+            .carriers()
+            .into_iter()
+            .filter(|it| it.evidence.hospital == hospital);
+        self.is_stated(pair) || pair.lists().any(joins) || said.any(|it| is_merge(&it))
     }
 }
