@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use itertools::{Itertools, iproduct};
-use tamsin_protocol::Relation::{Former, Merged, Number, Own};
+use tamsin_protocol::Relation::{Former, Merged, Number};
 use tamsin_protocol::{
     CARRIERS_MAX, Identifier, PERSON_IDENTIFIERS_MAX, PatientLink, Position, Pseudonym, SiteId, Tag,
 };
@@ -426,9 +426,8 @@ impl Identities<'_> {
             let said = charts.iter().chain(party.all());
             // An id that no hospital calls its chart is that of whoever holds it, but the number itself is no second chart.
             let is_named = |id| {
-                self.graph
-                    .charts_with(id)
-                    .any(|it| matches!(it.2, Own | Merged))
+                self.graph.numbers_of(id).next().is_some()
+                    || self.graph.charts_with(id).any(|it| it.2 == Merged)
             };
             let unnamed = ids.filter(|&id| id != party.number && !is_named(id));
             let holders = unnamed.flat_map(|id| self.holders(id));
