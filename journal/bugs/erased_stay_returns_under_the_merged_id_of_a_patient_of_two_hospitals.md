@@ -6,7 +6,7 @@
 
 **The cause.** A load took the patient's other ids from the preview of an erasure, which has only those that would be erased unseen.
 
-**The fix.** A load asks for all the ids that anybody has linked with the patient's, or that this hospital has ever merged with it. The first version searched too widely, and [kept a stranger's stay out](corrected_number_keeps_a_strangers_stay_out_for_good.md).
+**The fix.** A load asks for all the ids that anybody has linked with the patient's, or that this hospital has ever merged with it. The first version searched too widely, and [kept a stranger's stay out](corrected_number_keeps_a_strangers_stay_out.md).
 
 **The test.** `test_an_erased_stay_stays_out_of_a_chart_that_was_ever_merged_with_its_own` in `tests/test_erased_stay_stays_out.py`.
 

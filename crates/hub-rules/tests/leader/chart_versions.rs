@@ -115,3 +115,14 @@ fn an_assumed_time_lets_only_a_later_version_add_a_number() {
         script.check_erasing(10, erased, &[]);
     }
 }
+
+/// An open bug. By then nothing shows that the first version's time was wrong.
+#[test]
+#[should_panic(expected = "BUG")]
+fn a_correction_counts_if_it_is_sent_only_once_a_fast_clocks_time_has_come() {
+    let mut script = after(&[(Some(3_600), 50, &[1])]);
+    script.wall_ahead_ms = 7_200_000;
+    script.version(2, 1_800, assertion(20, 90, &[2], Relation::Number));
+    script.call(1, Call::erase([crate::charts::id(10)]));
+    assert!(script.fates()[0] == [10], "BUG: the stranger is erased");
+}

@@ -1,4 +1,4 @@
-# A corrected number kept a stranger's stay out for good
+# A corrected number kept a stranger's stay out
 
 **Who found it.** An outside test of the fix for [erased stays under merged ids](erased_stay_returns_under_the_merged_id_of_a_patient_of_two_hospitals.md), which had caused it. No release has it.
 
