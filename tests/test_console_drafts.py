@@ -131,8 +131,9 @@ def test_late_charts_that_are_approved_go_under_their_patients_requests(start: S
         client(net, asker).erase([number], reference=f"case of {asker}")
     charts = [{"id": chart, "numbers": [number]} for chart, number in (("anna", "N-1"), ("bert", "N-2"))]
     headers = {"Authorization": f"Bearer {token_of(net, 'index', 'admin')}"}
+    carl = client(net, "carl")
     for draft in net.persist("site-1", "/v1/charts", json={"charts": charts}, headers=headers)["drafts"]:
-        client(net, "carl").approve_draft(draft)
+        carl.approve_draft(draft)
     found = net.persist("site-1", "/v1/erasures/find", json={"patient_ids": ["anna", "bert"]})["erasures"]
     shown = [(each["reference"], each["requested_by"], each["approved_by"]) for each in found]
     assert shown == [("case of ann", "ann", "carl"), ("case of bob", "bob", "carl")]

@@ -136,16 +136,16 @@ def test_each_draft_says_why_it_waits(net: Federation) -> None:
     send(net, "site-3|anna", ANNA)
     net.erase("site-1", ["anna"])
     net.persist("site-1", "/v1/links", json={"links": [["anna", "site-3|later"]]})
-    has, contested = "its chart has the erased patient's number in national", "another chart with that number"
+    has = "its chart has the erased patient's number in national"
+    had = "its chart shared a number in national with the erased patient"
+    agree, contested = "the dates of birth agree", "another chart with that number contradicts it"
+    linked = "it was linked to the erased patient, which was said only after the request"
     whys = [draft["why_drafted"] for draft in drafts(net)]
     assert sorted(whys) == [
-        "it was linked to the erased patient, which was said only after the request; its date of birth cannot "
-        "be compared with the patient's",
-        f"{has}; it DIFFERS from the patient's chart in sex and date of birth; {contested} contradicts it",
-        f"{has}; the dates of birth agree; its hospital has another such chart, and has not merged the two; "
-        f"{contested} contradicts it",
-        "its chart shared a number in national with the erased patient, until a hospital took that number off "
-        f"a chart; the dates of birth agree; {contested} contradicts it",
+        f"{linked}; its date of birth cannot be compared with the patient's",
+        f"{has}; it DIFFERS from the patient's chart in sex and date of birth; {contested}",
+        f"{has}; {agree}; its hospital has another such chart, and has not merged the two; {contested}",
+        f"{had}, until a hospital took that number off a chart; {agree}; {contested}",
     ]
     assert whys[0] in tamsin("drafts", "show", net.folder / "site-1", drafts(net)[0]["id"])
 

@@ -2,7 +2,7 @@
 
 use tamsin_protocol::*;
 
-use crate::charts::{UNSTATED, assertion, with_charts};
+use crate::charts::{UNSTATED, assertion, id, with_charts};
 use crate::script::Script;
 
 /// Chart 10 carries the number 1. Chart 20 comes in these versions: a time, a year of birth and numbers.
@@ -123,6 +123,6 @@ fn a_correction_counts_if_it_is_sent_only_once_a_fast_clocks_time_has_come() {
     let mut script = after(&[(Some(3_600), 50, &[1])]);
     script.wall_ahead_ms = 7_200_000;
     script.version(2, 1_800, assertion(20, 90, &[2], Relation::Number));
-    script.call(1, Call::erase([crate::charts::id(10)]));
+    script.call(1, Call::erase([id(10)]));
     assert!(script.fates()[0] == [10], "BUG: the stranger is erased");
 }
