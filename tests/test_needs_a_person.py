@@ -99,6 +99,8 @@ def test_few_requests_need_a_person(federation: Callable[..., Federation], by: s
     print(f"{strangers} charts of other patients are erased.")
 
     assert sum(at_first) < 0.03 * REQUESTS
+    # A readmission elsewhere may make a new chart, which waits for an officer.
+    assert sum(in_the_end) < (0.03 + READMITTED * ELSEWHERE) * REQUESTS
     # Whoever needs no person is erased wherever a chart has the right number.
     due = [
         chart["id"]

@@ -10,4 +10,4 @@
 
 **The test.** `a_version_that_a_fast_clock_has_dated_keeps_no_correction_out` in the leader's tests.
 
-**What it costs.** A correction that is first sent after the wrong time has passed, with a time before it, is still taken for outdated.
+**What it costs.** A correction that is first sent after the wrong time has passed, with a time before it, is still taken for outdated. `crates/hub-rules/tests/leader/chart_versions.rs` has the expected failure.

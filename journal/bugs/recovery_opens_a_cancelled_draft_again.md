@@ -6,6 +6,6 @@
 
 **The cause.** An earlier draft counted only if its erased chart had the very number in question, so the second number was asked about anew. A recovery also asked as each word came back, before the cancellation had.
 
-**The fix.** A cancellation parts a chart from the whole erased person, over any number. In a halt, the leader asks about a returning erasure only once all is back.
+**The fix.** A cancellation parts a chart from every chart of the erased person, over any number. In a halt, the leader asks about a returning erasure only once all is back.
 
 **The test.** `a_cancelled_draft_stands_whichever_of_two_numbers_comes_back` in the leader's tests.

@@ -38,7 +38,7 @@ These are the counts of `tests/test_needs_a_person.py`, whose rates of error are
 | and after the readmissions | 102 | 102 |
 
 The 55 more are readmissions at a new hospital, sent with a token that may erase. A `load` token got those drafts before. They can be approved in bulk, and each says that the dates of birth agree.
-The test's bound of 3% now applies to the requests as they are made, and no longer to the readmissions.
+The test's bound of 3% now applies to the requests as they are made, and the later count may exceed it by the 2.8% who are readmitted elsewhere.
 
 ## Options, and what went wrong
 
@@ -60,3 +60,17 @@ We also overlooked that `--system ADDRESS=ADDRESS` confirms a server's own addre
 Its truth was wrong more often than the rules. It blamed erasures that had completed before the chart came, took a cancelled link for a connection, and had to learn for whose sake a chart was erased when nobody could have known better.
 
 **A feed's link to an erased id** first gave drafts to everybody beyond its other end. That let a `load` token take more strangers out of the model, as two existing tests showed. It leads on only from the feed's own chart.
+
+## The simulator's judge of charts
+
+It demands that a request crosses a number unless something puts that in doubt, and 182 of its 1,000 seeds failed on the new rules. Two changes were made together, so we do not know each one's share.
+The product had taken every holder of a chart for its hospital, and now goes by the chart's own word first. And the judge gained two exemptions: another patient's chart was erased while it had the number, or a carrier is linked or merged with somebody erased.
+A second reader found that both fit the rule, and that the check against erasing strangers is untouched. Nobody has counted how many requests they exempt.
+
+Then 82 seeds failed, and later one, for want of a draft. Both were the product's fault: a fix for [a reopened draft](../bugs/recovery_opens_a_cancelled_draft_again.md) had let the draft of another erased number stand in for the question between two charts.
+
+The judge also had two excuses that nobody had traced, without which 14 and 37 seeds had failed.
+
+- It demanded no crossing once any chart of that person was erased. Now it excuses only a chart that was erased as one with somebody else's, with a number or with a duplicate, since the simulator's officers approve by chance.
+  Three seeds then failed. We traced one to the product, which took the holders of a chart that was sent only after its erasure for its hospital. All three pass with that mended.
+- It demanded no draft for an unmerged duplicate that the present roster lacks. Now it also demands one if any history has noted that the duplicate's records were in a draft. It still excuses records of which a recovered ledger has heard nothing, since no hub can know of those.
