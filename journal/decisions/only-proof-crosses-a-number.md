@@ -40,6 +40,16 @@ These are the counts of `tests/test_needs_a_person.py`, whose rates of error are
 The 55 more are readmissions at a new hospital, sent with a token that may erase. A `load` token got those drafts before. They can be approved in bulk, and each says that the dates of birth agree.
 The test's bound of 3% now applies to the requests as they are made, and the later count may exceed it by the 2.8% who are readmitted elsewhere.
 
+Comparing more also takes the leader longer. These are milliseconds of one thread's processor time for 2,000 patients, each with a national number and a record number on every chart. They are the ranges of three runs of a debug build on a busy machine, first the old rules and then the new.
+
+| | one hospital, before | now | six hospitals, before | now |
+|---|---|---|---|---|
+| sending the charts | 97 to 105 | 105 to 123 | 640 to 664 | 721 to 763 |
+| previewing the numbers | 49 to 58 | 65 to 92 | 203 to 278 | 475 to 569 |
+| erasing by the numbers | 361 to 392 | 396 to 449 | 1,642 to 1,993 | 2,373 to 2,694 |
+
+So a preview of a patient at six hospitals takes twice as long, and her request a third longer. An id without links or charts takes none of these paths. The leader works out each reach twice, once to size its step, which is the first thing to save.
+
 ## Options, and what went wrong
 
 **What is a correction?** A chart that loses a number may have had a typing error, or may be the owner's and have been emptied. The bytes are the same. If every former carrier counted, one corrected error would send all six true charts to an officer. If none did, the old bug would stay.
