@@ -136,16 +136,16 @@ def test_each_draft_says_why_it_waits(net: Federation) -> None:
     send(net, "site-3|anna", ANNA)
     net.erase("site-1", ["anna"])
     net.persist("site-1", "/v1/links", json={"links": [["anna", "site-3|later"]]})
-    has, contested = "its chart has the erased patient's number in national", "another chart with that number"
+    has = "its chart has the erased patient's number in national"
+    had = "its chart shared a number in national with the erased patient"
+    agree, contested = "the dates of birth agree", "another chart with that number contradicts it"
+    linked = "it was linked to the erased patient, which was said only after the request"
     whys = [draft["why_drafted"] for draft in drafts(net)]
     assert sorted(whys) == [
-        "it was linked to the erased patient, which was said only after the request; its date of birth cannot "
-        "be compared with the patient's",
-        f"{has}; it DIFFERS from the patient's chart in sex and date of birth; {contested} contradicts it",
-        f"{has}; the dates of birth agree; its hospital has another such chart, and has not merged the two; "
-        f"{contested} contradicts it",
-        "its chart shared a number in national with the erased patient, until a hospital took that number off "
-        f"a chart; the dates of birth agree; {contested} contradicts it",
+        f"{linked}; its date of birth cannot be compared with the patient's",
+        f"{has}; it DIFFERS from the patient's chart in sex and date of birth; {contested}",
+        f"{has}; {agree}; its hospital has another such chart, and has not merged the two; {contested}",
+        f"{had}, until a hospital took that number off a chart; {agree}; {contested}",
     ]
     assert whys[0] in tamsin("drafts", "show", net.folder / "site-1", drafts(net)[0]["id"])
 
@@ -162,3 +162,17 @@ def test_a_chart_that_is_linked_to_a_waiting_list_is_not_cleared_for_a_file(net:
     admit(net, "site-1|anna", ANNA, HERS)
     reply = net.persist("site-1", "/v1/model/inputs/clearance", json={"patient_ids": ["anna", "bystander"]})
     assert reply["cleared"] == [False, True]
+
+
+def test_a_repeat_that_needs_an_approval_opens_no_cancelled_draft(net: Federation) -> None:
+    request = {"patient_ids": [HERS], "reference": "DSR-1"}
+    admit(net, "site-1|anna", ANNA, HERS)
+    admit(net, "site-2|bob", BOB, HERS)
+    net.persist("site-1", "/v1/erasures", json=request)
+    for draft in drafts(net):
+        net.persist("site-1", f"/v1/drafts/{draft['id']}/cancel", json={})
+    waiting = net.call("site-3", "/v1/erasures", json=request | {"draft_only": True}).json()["draft"]
+    token = tamsin("token", "create", net.folder / "site-3", "ben", "--role", "erase").split()[0]
+    approve, headers = f"/v1/drafts/{waiting}/approve", {"Authorization": f"Bearer {token}"}
+    eventually(lambda: net.call("site-3", approve, json={}, headers=headers).ok)
+    assert drafts(net) == []
