@@ -85,3 +85,5 @@ Our limit of 80 s ended the three earlier runs of the default `mlp` after their 
 - Neither the regional network nor one erasure with trees has been timed at full size.
 - The holder counts from when the erasure reaches it, which is one message after its acceptance.
 - The benchmark scores the model once a second, which is too seldom for the worst moment of a storm of two seconds.
+
+**Since then,** [a reprieve has replaced this mechanism](one-handover.md).

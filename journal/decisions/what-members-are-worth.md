@@ -62,3 +62,5 @@ Without a base there is nothing to score against, and the tenth stands.
 A hospital whose members have not arrived for ten seconds was excused before. It still is, but only for unmeasured members and for no more than half of all. We nearly deleted this, since a dead hospital leaves the version anyway. But a link that passes small messages and no members would then stop every other hospital on a suspicion.
 
 **What is left.** The last score outlives its erased patient in memory until the next is worked out, and decides only refusals. It is not saved, so a site that restarts in a storm refuses until its members are back, unless they are shared and it has at most a tenth of the records. [It is saved now](a-score-that-outlasts-a-restart.md).
+
+**Since then,** outside tests have shown five ways in which this estimate allowed a poor answer, and [it no longer allows any](no-estimate-allows-an-answer.md).

@@ -21,6 +21,9 @@ pub enum Error {
          runs the older one"
     )]
     OtherMake,
+    /// A member gives everybody a risk of 0, as when its shard has too few septic hours.
+    #[error("{0}")]
+    NoOpinion(String),
     /// A member's hospital has too few septic hours for it to have a standing.
     #[error("its hospital has too few septic hours; check that the labels arrive there")]
     TooLittleSepsis,

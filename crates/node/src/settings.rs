@@ -93,9 +93,9 @@ pub struct Site {
     pub hubs: Vec<String>,
     #[serde(with = "humantime_serde")]
     pub lease: Duration,
-    // Without it a site refuses while the members that it lacks may be worth over a point of AUROC. A
-    // strong, slow model is then refused for most of an ordinary day. Set it to 0 to answer all the same.
-    // See journal/decisions/what-members-are-worth.md.
+    // Without it a site refuses while it lacks members that can matter. A slow model with a weight over
+    // 0.05 is then refused for most of an ordinary day. Set it to 0 to answer all the same.
+    // See journal/decisions/no-estimate-allows-an-answer.md.
     pub min_serving_share: Option<f64>,
     #[serde(default = "default_padded_id_width")]
     pub padded_id_width: u8,

@@ -332,6 +332,8 @@ pub struct Contribution {
     pub report: Option<MemberReport>,
     /// Whether the hospital shares nothing that it learns, so that the report stays at home too.
     pub is_withheld: bool,
+    /// How many in a hundred of the hospital's records its members have yet to learn from.
+    pub percent_unlearned: u8,
 }
 
 /// The report tells of the site's history, so a twin's contribution is the same even with another.
@@ -344,6 +346,7 @@ impl PartialEq for Contribution {
             reprieved,
             report: _,
             is_withheld: _,
+            percent_unlearned: _,
         } = self;
         (manifest, parts) == (&other.manifest, &other.parts)
             && (base_parts, reprieved) == (&other.base_parts, &other.reprieved)
@@ -376,6 +379,7 @@ impl Contribution {
             reprieved: Vec::new(),
             report: None,
             is_withheld: false,
+            percent_unlearned: 0,
         }
     }
 }

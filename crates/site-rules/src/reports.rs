@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tamsin_protocol::{Manifest, MemberReport, Millis, Parcel, SiteId};
+use tamsin_protocol::{Contribution, Manifest, MemberReport, Millis, Parcel, SiteId};
 
 /// A hospital has *stalled* if none of its missing members has arrived for this long.
 const STALL_MS: Millis = 10_000;
@@ -103,6 +103,8 @@ const COUNT_EVERY_MS: Millis = 1_000;
 pub(super) struct StatedLoss {
     percent: u8,
     count_at: Millis,
+    /// What the last report said. Records that have come back still count until they are learned.
+    stated: u8,
 }
 
 impl StatedLoss {
@@ -110,17 +112,20 @@ impl StatedLoss {
     pub(super) fn follow(&mut self, now: Millis, is_missing: bool, count: impl Fn() -> u8) -> bool {
         let before = self.percent;
         if !is_missing {
-            *self = Self::default();
+            (self.percent, self.count_at) = (0, 0);
         } else if now >= self.count_at {
             (self.percent, self.count_at) = (count(), now + COUNT_EVERY_MS);
         }
         self.percent != before
     }
 
-    pub(super) fn add_to(&self, report: Option<MemberReport>) -> Option<MemberReport> {
-        let report = report.or_else(|| (self.percent > 0).then(MemberReport::without_members))?;
+    /// The report to state with this contribution.
+    pub(super) fn report(&mut self, contribution: &Contribution) -> Option<MemberReport> {
+        self.stated = (self.stated.min(contribution.percent_unlearned)).max(self.percent);
+        let of_base = || (self.stated > 0).then(MemberReport::without_members);
+        let report = contribution.report.clone().or_else(of_base)?;
         Some(MemberReport {
-            percent_lost: self.percent,
+            percent_lost: self.stated,
             ..report
         })
     }
@@ -131,6 +136,24 @@ mod tests {
     use bytes::Bytes;
 
     use super::*;
+
+    #[test]
+    fn records_that_were_lost_count_until_they_are_back_and_learned() {
+        let mut loss = StatedLoss::default();
+        let mut stated = |now, counted: u8, percent_unlearned| {
+            loss.follow(now, counted > 0, || counted);
+            let (heads, parts) = (Vec::new, Default::default());
+            let contribution = Contribution {
+                percent_unlearned,
+                ..Contribution::new(&[0; 32], Default::default(), 1, heads(), heads(), parts)
+            };
+            loss.report(&contribution).map(|it| it.percent_lost)
+        };
+        assert_eq!(stated(0, 0, 100), None);
+        assert_eq!(stated(1_000, 100, 0), Some(100));
+        assert_eq!(stated(2_000, 0, 80), Some(80));
+        assert_eq!(stated(3_000, 0, 0), None);
+    }
 
     #[test]
     fn a_hospital_stalls_only_once_its_own_members_have_stopped_arriving() {

@@ -608,7 +608,7 @@ impl Session {
                 return;
             };
             self.reprieves.end_through(applied);
-            let report = self.losses.add_to(contribution.report.clone());
+            let report = self.losses.report(&contribution);
             if let Some(report) = report.clone().filter(|_| !contribution.is_withheld) {
                 core.send(ToHub::MemberReport(report));
             }

@@ -13,8 +13,8 @@ const NO_RECORDS: &str = "the new model is not ready, because this hospital has 
                           answer without a base or the others' members";
 
 pub(crate) async fn report_progress(site: Site) {
-    // The candidate beside which the site has been seen to answer.
-    let mut has_answered_beside = None;
+    // The candidates beside which the site has been seen to answer, and to have a lease.
+    let (mut has_answered_beside, mut was_leased_beside) = (None, None);
     loop {
         tokio::time::sleep(REPORT_EVERY).await;
         let status = site.engine.status();
@@ -24,22 +24,26 @@ pub(crate) async fn report_progress(site: Site) {
             let Some(plan) = plan.filter(|plan| plan.spec.name() == candidate) else {
                 continue;
             };
+            let is_leased = || site.serving.installed().is_some_and(|it| it.leased);
+            let was_leased = is_leased();
             if site
                 .predict(|_| ())
                 .is_ok_and(|served| served.extent.without(0).is_ok())
             {
                 has_answered_beside = Some(candidate);
             }
+            if was_leased && is_leased() {
+                was_leased_beside = Some(candidate);
+            }
+            // Only a site that has refused under a lease is known to have nothing to lose.
+            let may_answer =
+                has_answered_beside == Some(candidate) || was_leased_beside != Some(candidate);
             let has_only_own_members = plan.spec.base.is_none() && !plan.learner.blending().shared;
-            let would_lose_its_model = status.records == 0
-                && has_only_own_members
-                && has_answered_beside == Some(candidate);
+            let would_lose_its_model = status.records == 0 && has_only_own_members && may_answer;
             let shares_none =
                 status.records == 0 || status.candidate_lacks_members || !site.config.contribute;
-            let needs_others = shares_none
-                && plan.spec.base.is_none()
-                && !has_only_own_members
-                && has_answered_beside == Some(candidate);
+            let needs_others =
+                shares_none && plan.spec.base.is_none() && !has_only_own_members && may_answer;
             let Ok(installed) = spawn_blocking(move || plan.learner.require_installed()).await
             else {
                 continue;

@@ -46,6 +46,10 @@ impl Verdicts {
                 Some(_) => seating.left_out += 1,
                 None => seating.served += 1,
             }
+            seating.without_sepsis += u32::from(matches!(
+                member.refusal,
+                Some(tamsin_learn::Error::TooLittleSepsis | tamsin_learn::Error::NoOpinion(_))
+            ));
         }
         for &site in &self.missing {
             let seating = seatings.entry(site).or_default();
@@ -277,6 +281,8 @@ impl Combining {
             }
             let mut seating = seatings.remove(&presence.site).unwrap_or_default();
             let report = members.reports.get(&presence.site);
+            // A site judges its own members before a switch, and can have no say in the others'.
+            seating.without_sepsis *= u32::from(presence.site != self.site);
             seating.share_lost = report.map_or(0.0, |report| 1.0 - report.share_kept());
             hospitals.push((presence, seating));
         }

@@ -43,6 +43,8 @@ pub struct Extent {
     base_share: Option<f64>,
     /// The same for the members. Nothing if the model is a base alone.
     members_share: Option<f64>,
+    /// What `members_share` lacks for other hospitals' members that have seen too little sepsis.
+    share_without_sepsis: f64,
     /// Whether a hospital that contributes has slices out of service, as when an erasure has rolled
     /// a member back. Such a member still counts among `shards_serving`.
     lacks_slices: bool,
@@ -65,6 +67,7 @@ impl Extent {
         };
         // A presence's own share is that of the base, if there is one.
         let (mut shares, mut shares_over_base) = (Vec::new(), Vec::new());
+        let mut shares_without_sepsis = Vec::new();
         for &(presence, seating) in hospitals {
             let kept = match (makeup, seating.served + seating.left_out) {
                 (Makeup::MembersOverBase, _) => 1.0,
@@ -89,10 +92,16 @@ impl Extent {
             if presence.share_serving.is_some() {
                 let share = f64::from(serving) / f64::from(presence.shards_total.max(1));
                 shares_over_base.push(share * not_lost);
+                let without_sepsis = f64::from(seating.without_sepsis);
+                shares_without_sepsis
+                    .push(without_sepsis / f64::from(presence.shards_total.max(1)));
             }
             extent.shards_serving = extent.shards_serving.saturating_add(serving);
             extent.shards_total = extent.shards_total.saturating_add(presence.shards_total);
             extent.members += seating.served;
+        }
+        if makeup == Makeup::MembersOverBase {
+            extent.share_without_sepsis = mean(&shares_without_sepsis).unwrap_or(0.0);
         }
         let share = Some(mean(&shares).unwrap_or(0.0));
         (extent.base_share, extent.members_share) = match makeup {
@@ -125,7 +134,7 @@ impl Extent {
         };
         require(essential, min_essential, "it")?;
         require(
-            self.members_share,
+            (self.members_share).map(|share| share + self.share_without_sepsis),
             self.min_share.unwrap_or(0.0),
             "its members",
         )?;
@@ -233,6 +242,15 @@ mod tests {
             };
             assert_eq!([1, 3].map(is_partial_without), [false, true]);
         }
+    }
+
+    #[test]
+    fn no_least_share_demands_the_members_of_another_hospital_that_has_too_little_sepsis() {
+        let mut hospitals = [hospital(10, 0), hospital(0, 10)];
+        let served = |all: &[_]| Extent::new(all, Makeup::MembersOverBase, Some(0.9)).without(0);
+        assert!(served(&hospitals).is_err());
+        hospitals[1].1.without_sepsis = 10;
+        assert!(served(&hospitals).unwrap().is_partial());
     }
 
     #[test]

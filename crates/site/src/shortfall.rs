@@ -18,6 +18,9 @@ pub(crate) struct Seating {
     pub(crate) left_out: u32,
     /// Those of them that are left out only because they have yet to arrive.
     pub(crate) missing: u32,
+    /// Those of them that have seen too little sepsis, if it is another hospital. `min_serving_share` does not
+    /// demand those.
+    pub(crate) without_sepsis: u32,
     /// The share of its records that it has lost. Its base and its members lack those.
     pub(crate) share_lost: f64,
 }

@@ -212,8 +212,13 @@ impl Runtime for Form {
     }
 
     fn load(&self, member: &Part) -> Result<Arc<Scorer>, Error> {
-        let scorer = self.read(read_member(member)?.model);
-        scorer.map(Arc::new).map_err(Error::Unservable)
+        let export = read_member(member)?.model;
+        self.read(export).map(Arc::new).map_err(|reason| {
+            match Export::read(export).is_ok_and(|export| export.has_no_opinion()) {
+                true => Error::NoOpinion(reason),
+                false => Error::Unservable(reason),
+            }
+        })
     }
 
     fn ensemble(

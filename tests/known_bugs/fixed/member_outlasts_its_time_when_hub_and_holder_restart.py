@@ -17,7 +17,8 @@ from workers import quick, worker
 def check() -> str:
     stall = scratch() / "stall"
     learner = quick(extra=f"while len(errors) > 64 and os.path.exists('{stall}'): time.sleep(0.1)")
-    c = Cluster(1, 1, "--lease", "2s", "--worker", worker(learner), "--serve-while-retraining", "30s")
+    terms = ["--weight", 0.5, "--serve-while-retraining", "30s"]
+    c = Cluster(1, 1, "--lease", "2s", "--worker", worker(learner), *terms)
     people = records.People(c.sites, 5_000)
     c.load(people.table)
     c.settle()

@@ -562,8 +562,8 @@ pub struct MembersWorth {
     pub measured: Option<f64>,
     /// The upper end of its interval. Members that nobody has measured count as 10.
     pub at_most: f64,
-    /// The same for the members that this site lacks now. Over 1, it refuses predictions, unless it has
-    /// set `min_serving_share`.
+    /// The part of that which falls to the members that this site lacks now. A low figure does not mean
+    /// that the site answers without them.
     pub lacking_at_most: f64,
 }
 

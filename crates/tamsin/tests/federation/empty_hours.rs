@@ -60,6 +60,27 @@ async fn empty_hours_change_neither_the_model_nor_a_risk() -> Result<()> {
 }
 
 #[tokio::test]
+async fn patients_and_hours_without_a_measurement_have_no_say_in_who_is_held_out() -> Result<()> {
+    let mut forms = Vec::from_iter(stays(600).iter().map(both_forms));
+    for [padded, short] in forms.iter_mut().step_by(3) {
+        (padded.rows.iter_mut()).for_each(|row| row.values[..MEASURED_COLUMNS].fill(f32::NAN));
+        short.rows.clear();
+    }
+    for learner in ["--learner=trees", "--learner=mlp"] {
+        let first = Cluster::launch(TAMSIN, Spec::new(1).with([learner])).await?;
+        let second = first.twin()?;
+        second.start_all().await?;
+        for (form, cluster) in [&first, &second].into_iter().enumerate() {
+            let stays = forms.iter().map(|both| both[form].clone());
+            let stays = Vec::from_iter(stays.filter(|stay| !stay.rows.is_empty()));
+            load(cluster.site(1), &stays).await?;
+        }
+        assert_eq!(first.settle().await?, second.settle().await?, "{learner}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn empty_rows_do_not_make_a_hospital_large_enough_to_hide_a_patient() {
     let cluster = Cluster::launch(TAMSIN, Spec::new(1)).await.unwrap();
     let (site, mut stays) = (cluster.site(1), stays(30));

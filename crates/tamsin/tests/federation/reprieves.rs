@@ -13,7 +13,12 @@ use crate::depleted::until_refused_for;
 use crate::support::{Region, fenced, stays, tamsin};
 use crate::workers::Flaky;
 
-const FLAGS: [&str; 3] = ["--shards=1", "--slices=3", "--serve-while-retraining=1h"];
+const FLAGS: [&str; 4] = [
+    "--shards=1",
+    "--slices=3",
+    "--weight=0.5",
+    "--serve-while-retraining=1h",
+];
 
 /// Two hospitals of one shard each, whose training stands still from now on.
 async fn stalled(flaky: &Flaky) -> Result<Region> {

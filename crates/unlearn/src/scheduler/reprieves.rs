@@ -50,6 +50,18 @@ impl Scheduler {
         index.entries.contains_key(&pseudonym)
     }
 
+    /// Call this just before a stay is erased. Returns whether the leading lineage's member is handed over. An
+    /// approved duration does not apply to stays, and a mere handover does.
+    pub(super) fn hand_over_stay(&self, lineages: &mut Lineages, stay: Pseudonym) -> bool {
+        let leading = lineages.leading();
+        let has_reprieve = self.reprieves.allowed.contains(&stay)
+            && lineages.base().is_some()
+            && leading.plan.spec.serve_while_retraining_ms() == 0
+            && leading.plan.learner.reversible().is_none();
+        lineages.active[0].trainer.erase_stay(stay, has_reprieve);
+        has_reprieve
+    }
+
     /// Retires the members whose reprieves have ended, and has everyone purged who is not needed any more.
     pub(super) fn settle_reprieves(&mut self, lineages: &mut Lineages) {
         let nobody = BTreeSet::new();

@@ -47,15 +47,21 @@ impl Scheduler {
             }
             drop(index);
             match is_aside {
-                true => take_out(store, lineages, pseudonym),
+                true => take_out(store, lineages, pseudonym, false),
                 false => take_back(lineages, pseudonym),
             }
         }
     }
 }
 
-/// Tells the lineages that a patient whose records stay in the store is left out from now on.
-pub(super) fn take_out(store: &Store, lineages: &mut Lineages, pseudonym: Pseudonym) {
+/// Tells the lineages that a patient whose records stay in the store is left out from now on. The
+/// one that leads is skipped if it has been told already.
+pub(super) fn take_out(
+    store: &Store,
+    lineages: &mut Lineages,
+    pseudonym: Pseudonym,
+    skips_leading: bool,
+) {
     let wants_records = lineages
         .active
         .iter()
@@ -63,7 +69,8 @@ pub(super) fn take_out(store: &Store, lineages: &mut Lineages, pseudonym: Pseudo
     let records = wants_records.then(|| store.read(pseudonym).ok().flatten());
     let before = records.flatten().map_or(Before::Unknown, Before::Records);
     let (change, contributing) = (Change { pseudonym, before }, lineages.contributing().len());
-    for (place, lineage) in lineages.active.iter_mut().enumerate() {
+    let all = lineages.active.iter_mut().enumerate();
+    for (place, lineage) in all.skip(skips_leading.into()) {
         lineage.take_out(&change);
         // A run of a lineage that contributes may be on its way to clear erasures.
         if place >= contributing {

@@ -5,6 +5,7 @@
 //! 2. The site has the patient's frame rewritten without the stay ([`Report::StaysToRemove`]).
 //! 3. The patient is taken back, and the stay's id is purged and retrained like a patient's.
 //!
+//! A member that is handed over serves from memory meanwhile, and the contribution names the stay as reprieved.
 //! The patient's shards pause for the second step, so that they are nearly always trained only once.
 
 use std::collections::BTreeMap;
@@ -111,13 +112,14 @@ impl Scheduler {
         for stay in &stays {
             self.reprieves
                 .allowed
-                .extract_if(stay.patient_range(), |_| true)
+                .extract_if(stay.patient_range(), |id| !id.is_stay())
                 .for_each(drop);
         }
         self.settle_reprieves(lineages);
+        let handed_over = Vec::from_iter(stays.iter().map(|&it| self.hand_over_stay(lineages, it)));
         let store = &self.resources.store;
         self.resources.checkpoint_store.erase(&stays);
-        for stay in stays {
+        for (stay, is_handed_over) in std::iter::zip(stays, handed_over) {
             let mut index = store.index.write();
             let patients = index.trainable_in(stay.patient_range());
             let patients = Vec::from_iter(patients.map(|(&patient, _)| patient));
@@ -128,7 +130,7 @@ impl Scheduler {
             }
             drop(index);
             for patient in patients {
-                super::set_aside::take_out(store, lineages, patient);
+                super::set_aside::take_out(store, lineages, patient, is_handed_over);
             }
         }
     }

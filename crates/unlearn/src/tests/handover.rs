@@ -6,7 +6,7 @@ use tamsin_learn::blend;
 
 use super::rig::Setup;
 use super::stepped::Stepped;
-use super::toy::Person;
+use super::toy::{FURTHER_STAY, Person};
 use crate::Report;
 
 /// One member over a base, whose training has been seen to take so long.
@@ -56,4 +56,31 @@ fn neither_the_fence_nor_the_purge_waits_for_a_model_that_is_far_too_slow() {
     erase(&mut site, 0);
     assert_eq!(contributed(&site), [false]);
     assert!(site.purged.contains(&0));
+}
+
+#[test]
+fn erased_stays_leave_no_contribution_without_the_member_and_their_purge_does_not_wait() {
+    let mut site = site(Duration::ZERO);
+    let stays = [0, 1, 2].map(|person| FURTHER_STAY + person);
+    site.load(stays, 0);
+    site.settle();
+    site.reports.clear();
+    for stay in stays {
+        erase(&mut site, stay);
+        assert!(site.purged.contains(&stay));
+    }
+    site.audit();
+    assert!(!contributed(&site).is_empty() && !contributed(&site).contains(&false));
+}
+
+#[test]
+fn a_stay_without_a_reprieve_stops_a_member_that_is_being_handed_over() {
+    let mut site = site(Duration::ZERO);
+    site.load([FURTHER_STAY, FURTHER_STAY + 1], 0);
+    site.settle();
+    erase(&mut site, FURTHER_STAY);
+    site.erase([FURTHER_STAY + 1]);
+    site.run_all_but_replays();
+    assert_eq!(contributed(&site).last(), Some(&false));
+    site.audit();
 }

@@ -5,14 +5,14 @@ use std::collections::BTreeSet;
 use tamsin_protocol::Pseudonym;
 use tamsin_store::Index;
 
-use crate::checkpoint::Checkpoint;
+use crate::checkpoint::{Body, Checkpoint};
 
 /// One shard's use of [reprieves](tamsin_protocol::Reprieve). Everyone whom its member has seen is
 /// either in the model by right, or is listed by [`Self::patients`].
 #[derive(Default)]
 pub(super) struct Incumbent {
     member: Option<Checkpoint>,
-    /// The reprieved patients whom the member has seen.
+    /// The reprieved patients and stays that the member has seen.
     seen: BTreeSet<Pseudonym>,
     /// Those whom the run under way may have read, while its result can still serve.
     pub read_by_run: BTreeSet<Pseudonym>,
@@ -22,7 +22,12 @@ impl Incumbent {
     /// Has `member` serve, unless it has seen somebody who is neither trainable nor `reprieved`.
     pub fn of(member: Checkpoint, index: &Index, reprieved: &BTreeSet<Pseudonym>) -> Self {
         let patients = member.label.seen.iter().copied();
-        let seen = BTreeSet::from_iter(patients.filter(|&id| index.trainable(id).is_none()));
+        let stays = reprieved.iter().copied().filter(|id| id.is_stay());
+        let is_excused = |id| stays.clone().any(|stay| stay.patient_range().contains(&id));
+        let is_out = |&id: &Pseudonym| {
+            index.trainable(id).is_none() && (reprieved.contains(&id) || !is_excused(id))
+        };
+        let seen = BTreeSet::from_iter(patients.filter(is_out).chain(stays.clone()));
         match seen.is_subset(reprieved) {
             true => Self {
                 member: Some(member),
@@ -46,7 +51,26 @@ impl Incumbent {
         }
     }
 
-    /// Retires the member, if it has seen this patient.
+    /// A stay is about to be erased. If it has a reprieve, the member moves into memory, since a stay's purge
+    /// does not wait.
+    pub fn erase_stay(&mut self, stay: Pseudonym, has_reprieve: bool, whole: Option<&Checkpoint>) {
+        let has_seen = |it: &Checkpoint| it.label.seen.range(stay.patient_range()).next().is_some();
+        let member = self.member.as_ref().or(whole.filter(|_| has_reprieve));
+        let Some(member) = member.cloned() else {
+            return;
+        };
+        if !has_seen(&member) {
+            self.member = Some(member);
+        } else if has_reprieve && let Ok(state) = member.state() {
+            let body = Body::Memory(state);
+            self.member = Some(Checkpoint { body, ..member });
+            self.seen.insert(stay);
+        } else {
+            self.retire();
+        }
+    }
+
+    /// Retires the member, if it has seen this patient or this reprieved stay.
     pub fn retire_if_seen(&mut self, pseudonym: Pseudonym) {
         if self.has_seen(pseudonym) {
             self.retire();
@@ -75,7 +99,7 @@ impl Incumbent {
     }
 
     fn has_seen(&self, pseudonym: Pseudonym) -> bool {
-        self.member()
-            .is_some_and(|member| member.label.seen.contains(&pseudonym))
+        self.seen.contains(&pseudonym)
+            || (self.member()).is_some_and(|member| member.label.seen.contains(&pseudonym))
     }
 }

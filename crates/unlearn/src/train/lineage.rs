@@ -565,6 +565,13 @@ impl Lineage {
         self.plan.learner.examiner().map(judge).unwrap_or_default()
     }
 
+    /// See [`Contribution::percent_unlearned`](tamsin_protocol::Contribution).
+    pub fn percent_unlearned(&self) -> u8 {
+        let unlearned = self.records().saturating_sub(self.rows_serving());
+        let percent = 100 * unlearned / self.records().max(1);
+        percent as u8 * u8::from(!self.trainer.is_current())
+    }
+
     pub fn rows_serving(&self) -> u64 {
         self.shards()
             .filter_map(|shard| {

@@ -256,6 +256,7 @@ impl Lineages {
         contribution.reprieved.clone_from(&self.leading().reprieved);
         contribution.report = self.active[0].report(&contribution.manifest, &mut self.scoring);
         contribution.is_withheld = !self.resources.contribute;
+        contribution.percent_unlearned = self.leading().percent_unlearned();
         contribution
     }
 

@@ -198,11 +198,28 @@ impl Trainer for Replay {
         let Shard {
             slots, incumbent, ..
         } = &mut self.shards[at.shard as usize];
-        incumbent.reprieve(pseudonym, slots.get(self.plan.layout.slices as usize - 1));
+        incumbent.reprieve(pseudonym, whole_member(slots, self.plan.layout.slices));
         if self.replay_queue.has_read(at) {
             incumbent.read_by_run.insert(pseudonym);
         }
         self.roll_back_reprieved(at);
+    }
+
+    fn erase_stay(&mut self, stay: Pseudonym, has_reprieve: bool) {
+        let at = Placement::of(stay, self.plan.layout);
+        let Shard {
+            slots, incumbent, ..
+        } = &mut self.shards[at.shard as usize];
+        let whole = whole_member(slots, self.plan.layout.slices);
+        incumbent.erase_stay(stay, has_reprieve, whole);
+        let was_read = self.replay_queue.has_read(at);
+        if has_reprieve {
+            incumbent.read_by_run.extend(was_read.then_some(stay));
+            self.roll_back_reprieved(at);
+        } else if was_read && self.replay_queue.is_reprieved(at.shard) {
+            self.replay_queue.bar_run(at.shard);
+            self.release_ended_run(at.shard);
+        }
     }
 
     fn reprieved(&self) -> Vec<Pseudonym> {
@@ -395,6 +412,13 @@ impl Trainer for Replay {
     fn capacity(&self) -> u64 {
         u64::from(self.plan.layout.shards) * u64::from(self.plan.layout.slices)
     }
+}
+
+/// A shard's last checkpoint. One that has seen no record is no member, and must not pass for one while the
+/// shard's first records are trained.
+fn whole_member(slots: &[Checkpoint], slices: u32) -> Option<&Checkpoint> {
+    let last = slots.get(slices as usize - 1);
+    last.filter(|last| last.ancestry.rows > 0)
 }
 
 /// Overwrites or appends.

@@ -118,6 +118,9 @@ pub(crate) trait Trainer: Send {
     /// Whether the task under way has read someone who is now erased.
     fn is_task_tainted(&self, shard: u32) -> bool;
 
+    /// Call this just before a stay is erased. If it has a reprieve, this takes the place of erasing its patient.
+    fn erase_stay(&mut self, _stay: Pseudonym, _has_reprieve: bool) {}
+
     /// Whether nothing that the task under way makes can be kept, and no erasure waits for it.
     fn is_task_futile(&self, _shard: u32) -> bool {
         false
