@@ -8,7 +8,6 @@ from judge_serving import refills
 from plants import PLANTS, altered, last, moved
 
 LEAST_TRAINED, LEAST_WITHOUT_WARNING = 0.9, 0.95
-UNMEASURED_POINTS, FEWEST_PATIENTS_SCORED, NEARBY_SECONDS = 10, 201, 3
 
 
 def is_for_training(e: dict) -> bool:
@@ -26,22 +25,9 @@ def trained_share(h: History, site: str, version: str, are_shared: bool) -> floa
     return max(mean(shares.values()), mean([shares.pop(site), *sorted(shares.values())[1:]]))
 
 
-def least_trained(h: History, e: dict) -> float:
-    """The share of the members that this answer needs. Unmeasured ones count as ten points, so it is nine tenths unless the site's status gave a lower
-    worth at about that time. Such a worth counts only if there is a base, and some hospital has had enough patients to measure it."""
-    statuses = h.ok("status")
-    if not (h.terms["has_base"] and any(each["got"]["patients"] >= FEWEST_PATIENTS_SCORED for each in statuses)):
-        return LEAST_TRAINED
-    nearby = [each for each in statuses if each["site"] == e["site"] and e["t0"] - NEARBY_SECONDS < each["t1"] and each["t0"] < e["t1"] + NEARBY_SECONDS]
-    worths = [worth["at_most"] for each in nearby if (worth := each["got"].get("members_worth")) and worth["measured"] is not None]
-    return min(LEAST_TRAINED, 1 - 1 / max(1, min(worths, default=UNMEASURED_POINTS)))
-
-
 def is_justified(e: dict) -> bool:
-    """Whether the refusal's own figures show that the lacking members may be worth over a point."""
+    """Whether the refusal itself says that a tenth of the members are lacking."""
     detail = e["got"]["detail"]
-    if cost := re.search(r"could cost ([0-9.]+) points", detail):
-        return float(cost[1]) >= 1
     serving = re.search(r"([0-9.]+)% of its members", detail)
     return serving is not None and float(serving[1]) <= 100 * LEAST_TRAINED
 
@@ -49,7 +35,7 @@ def is_justified(e: dict) -> bool:
 @promise(130)
 def too_few_members(h: History) -> Iterator:
     """A hospital that is being filled may send no members at all, so the shares are not judged meanwhile.
-    The run counts as a test only if the site with the default settings did refuse."""
+    The run counts as a test only if a site had the default settings."""
     cases = list(judge_shares(h)) if h.applies(130) else []
     scenes = h.by_op["default-settings"]
     cases += [(e["has_answered"], e, "40 s after the faults and the erasures had ended, it still refused") for e in scenes]
@@ -57,8 +43,8 @@ def too_few_members(h: History) -> Iterator:
     for e in refusals:
         has_default = any(scene["site"] == e["site"] and scene["t0"] < e["t1"] and e["t0"] < scene["t1"] for scene in scenes)
         cases.append((has_default, e, "it has min_serving_share = 0, and refused for want of members"))
-        cases.append((is_justified(e), e, "it refused for want of members that are worth under a point"))
-    return (case for case in cases if refusals or not case[0])
+        cases.append((is_justified(e), e, "it refused with over nine tenths of its members"))
+    return (case for case in cases if scenes or not case[0])
 
 
 def judge_shares(h: History) -> Iterator:
@@ -71,20 +57,19 @@ def judge_shares(h: History) -> Iterator:
             yield any(warning["code"] == "partial_model" for warning in got.get("warnings", [])), e, f"it gave no warning: {got}"
         has_default = any(scene["site"] == e["site"] and scene["t0"] < e["t0"] and e["t1"] < scene["t1"] for scene in h.by_op["default-settings"])
         if has_default and (share := trained_share(h, e["site"], got["model_version"], are_shared)) is not None:
-            yield round(share, 9) >= LEAST_TRAINED or round(share, 9) >= least_trained(h, e), e, f"it has the default settings, and answered with {share:.0%} of the members trained"
+            yield round(share, 9) >= LEAST_TRAINED, e, f"it has the default settings, and answered with {share:.0%} of the members trained"
 
 
 def answers_when_depleted(h: History) -> dict:
-    """The site answers from the version with the fewest members, at a time when it said that they were worth enough to be needed."""
+    """The site answers from the version with the fewest members, while it has the default settings."""
     scene = last(h, "default-settings")
     share = lambda name: max(trained_share(h, scene["site"], name, are_shared) or 1 for are_shared in (True, False))
     version = min(h.slots, key=share)
     answer = altered(last(h, "predict"), model_version=version)
-    lies = (moved(answer, time, site=scene["site"]) for time in range(int(scene["t1"]) - 1, int(scene["t0"]), -1))
-    return next(lie for lie in lies if share(version) < least_trained(h, lie))
+    return moved(answer, int(scene["t1"]) - 1, site=scene["site"])
 
 
 PLANTS[130] = lambda h: answers_when_depleted(h) if h.terms["has_base"] else last(h, "default-settings") | {"has_answered": False}
 PLANTS[130, "a refusal that was turned off"] = lambda h: next(filter(is_for_training, h.by_op["predict"])) | {"site": "site-3"}
-PLANTS[130, "a refusal for weak members"] = lambda h: altered(next(filter(is_for_training, h.by_op["predict"])), detail="while the rest are being trained; could cost 0.2 points")
+PLANTS[130, "a refusal for a few members"] = lambda h: altered(next(filter(is_for_training, h.by_op["predict"])), detail="95.0% of its members, while the rest are being trained")
 PLANTS[130, "no warning"] = lambda h: altered(next(e for _, e, seen in judge_shares(h) if "warning" in seen), warnings=[])

@@ -41,8 +41,10 @@ from retraining import RetrainingScenes
 
 LEARNERS = {"ridge": [], "mlp": ["--learner", "mlp", "--shards", "3", "--slices", "4", "--setting", "epochs=100"]}
 LEARNERS["mlp-alone"] = LEARNERS["mlp"] + ["--no-base"]
-LEARNERS["trees"] = ["--learner", "trees"]
-LEARNERS["python"] = ["--shards", 2, "--slices", 2]  # and --worker
+MATTERING = ["--weight", "0.25"]  # At such a weight a site needs its members, whatever their scores say.
+LEARNERS["mlp"] += MATTERING
+LEARNERS["trees"] = ["--learner", "trees", *MATTERING]
+LEARNERS["python"] = ["--shards", 2, "--slices", 2, *MATTERING]  # and --worker
 TREES = Path(__file__).resolve().with_name("marked_trees.py")
 
 

@@ -1,4 +1,4 @@
-"""A scene in which one hospital has the default settings, and so refuses predictions while the members that it lacks may be worth over a point."""
+"""A scene in which one hospital has the default settings, and so refuses predictions while it lacks members that can matter."""
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
