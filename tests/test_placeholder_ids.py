@@ -79,7 +79,7 @@ def test_no_door_takes_an_id_in_disguise(federation: Callable[..., Federation], 
     """The erasure of 0070012 would miss records that were stored under any of these."""
     net = federation(1).start()
     site, path = Client.from_cluster(net.folder), tmp_path / "icu.csv"
-    for spelling in ["'0070012", '"0070012"', "=0070012", "００７００１２", "007\u200b0012", "007\ufffd0012"]:
+    for spelling in ["'0070012", '"0070012"', "b'0070012'", "=0070012", "００７００１２", "007\u200b0012", "007\ufffd0012"]:
         table = pandas.DataFrame({"patient_id": [spelling], "encounter_id": "1", "hour": 1, "SepsisLabel": 0})
         table.to_csv(path, index=False)
         with pytest.raises(AssertionError, match="the id"):
@@ -90,3 +90,5 @@ def test_no_door_takes_an_id_in_disguise(federation: Callable[..., Federation], 
             site.erase([spelling])
         assert net.call("site-1", "/v1/links", json={"links": [[spelling, "anna"]]}).status_code == 422
     assert net.persist("site-1", "/v1/status")["records"] == 0
+    # A feed that had to respell its encounters would bring erased stays back.
+    assert site.load(table.assign(patient_id="anna", encounter_id="'55501")).stored == 1

@@ -1,10 +1,10 @@
 //! Which of the requests that this site took has caused an erasure. The others only asked again.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use itertools::Itertools;
 use tamsin_client::shapes::{IDS_MAX, Request, Timestamp};
-use tamsin_office::Patients;
+use tamsin_office::{Patients, in_file_order};
 use tamsin_protocol::{Asker, ErasureStatus, LogIndex, Pseudonym, WaitingLink};
 
 use crate::app::App;
@@ -35,6 +35,48 @@ pub fn cause_of(app: &App, status: &ErasureStatus) -> Option<Request> {
     let may_be_repeat =
         first.requested_at > accepted_at && app.office.may_lack_request(asked_for, accepted_at);
     (!may_be_repeat).then_some(first)
+}
+
+/// The reference under which this site took the patient's first request, if this erasure came later, as
+/// when another hospital has approved a draft that the request left.
+pub fn case_followed(app: &App, status: &ErasureStatus) -> Option<String> {
+    let mut requests = app.office.requests(status.follows?).into_iter();
+    requests.next()?.reference
+}
+
+/// Adds to the `statuses` of what approving the link's draft `id` asked for those of its other identifiers.
+pub async fn with_the_rest_of_draft(
+    app: &App,
+    id: &str,
+    mut statuses: Vec<ErasureStatus>,
+) -> Result<Vec<ErasureStatus>, tamsin_site::Error> {
+    let approved = app.office.approved_links(id).unwrap_or_default();
+    let known = BTreeSet::from_iter(statuses.iter().map(|status| status.pseudonym));
+    let rest = approved.all().iter().filter(|id| !known.contains(id));
+    let rest = rest.copied().collect_vec();
+    if !rest.is_empty() {
+        statuses.extend(app.site.lookup(rest).await?.into_iter().flatten());
+    }
+    Ok(statuses)
+}
+
+/// Those of `ids` that this site has already acknowledged under this case, or to this sender if there is none.
+pub fn repeated(
+    app: &App,
+    who: &str,
+    reference: Option<&str>,
+    ids: &[Pseudonym],
+) -> HashSet<Pseudonym> {
+    let is_same = |earlier: &Request| {
+        let is_same_case = match reference {
+            Some(_) => earlier.reference.as_deref() == reference,
+            None => earlier.requested_by == who,
+        };
+        is_same_case && !app.office.is_noted_as_unconfirmed(earlier)
+    };
+    let ids = in_file_order(ids.iter().copied());
+    ids.filter(|&id| app.office.requests(id).iter().any(is_same))
+        .collect()
 }
 
 /// The erasures of all the identifiers of some erased persons.

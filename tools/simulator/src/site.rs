@@ -530,6 +530,7 @@ impl SiteProcess {
             }
             Output::Follow(plans) => self.engine.follow(env, disk, Some(plans)),
             Output::Erase { batch, pseudonyms } => self.engine.erase(disk, batch, pseudonyms),
+            Output::StartAgain => unreachable!("a simulated site has one process at a time"),
             Output::Compare(patients) => {
                 self.soon(env, env.scenario.brief_work_ms, Input::Compare(patients))
             }

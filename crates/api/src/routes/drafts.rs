@@ -22,6 +22,7 @@ use super::erasures::{Options, accepted, submit};
 use crate::admission::Pass;
 use crate::app::App;
 use crate::extract::{Named, Params, Who};
+use crate::grounds::Reasons;
 use crate::lane::ITEM_BYTES;
 use crate::problem::{Refusal, Result};
 use crate::review::{Names, Review, fingerprint, link_draft_id, link_position};
@@ -111,7 +112,8 @@ pub async fn draft(
     let (mut draft, review) = match link_position(&id) {
         Some(position) => {
             let links = app.site.waiting_links(Some(position)).await?;
-            let draft = of_links(&names, &links).ok_or(Error::UnknownDraft)?;
+            let mut draft = of_links(&names, &links).ok_or(Error::UnknownDraft)?;
+            draft.why_drafted = Some(Reasons::of(&app, &links).await?.tell(&links));
             (
                 draft,
                 Review::of_approval(&app, waiting_ends(&links)).await?,
@@ -122,15 +124,7 @@ pub async fn draft(
             let list = list.ok_or(Error::UnknownDraft)?;
             let mut draft = of_list(&app, &id, &list);
             if !draft.is_of_stays {
-                let asked = list.patients.asked();
-                let reach = reach::of(&app, asked, &app.site.preview(asked).await?.0).await?;
-                let mut shown = reach::shown(&app, &caller.name, &reach, &[]).await?;
-                // A registry's draft has only some of its list, of which the rest may well match.
-                let mut registries = app.office.registries().into_iter();
-                shown
-                    .trouble
-                    .take_if(|_| registries.any(|it| it.drafts.contains(&id)));
-                draft.reach = Some(shown);
+                draft.reach = Some(reach::of_draft(&app, &id, &list).await?);
             }
             (draft, review_list(&app, &list).await?)
         }
@@ -230,7 +224,10 @@ pub async fn approve_one(
         return Err(uncompared());
     }
     let statuses = match link_position(id) {
-        Some(position) => approve_links(app, who, position, shown, options).await?,
+        Some(position) => {
+            let first = approve_links(app, who, position, shown, options).await?;
+            askers::with_the_rest_of_draft(app, id, first).await?
+        }
         None => approve_list(app, who, id, shown, options).await?,
     };
     // A repeated approval has added no event of its own.
@@ -278,14 +275,16 @@ async fn approve_list(
             return Err(tamsin_site::Error::Invalid(reason.into()).into());
         }
         shown.confirm(id, list.patients.all(), &review.patients())?;
-        app.office.approve_list(id, who, review.patients())?;
+        let reach = reach::counted_again(app, id, &list).await?;
+        app.office.approve_list(id, who, review.patients(), reach)?;
     } else if list.patients.asked() == list.patients.all()
         && shown
             .confirm(id, list.patients.all(), &list.patients)
             .is_ok()
     {
         // While no hub answers, a list that follows no link can be approved. A repeat submits it.
-        app.office.approve_list(id, who, list.patients.clone())?;
+        app.office
+            .approve_list(id, who, list.patients.clone(), None)?;
     }
     app.office.sync().await?;
     let mut review = current?;
@@ -512,6 +511,7 @@ async fn cancel_list(app: &App, who: &str, id: &str, shown: Shown) -> Result<()>
     let outcome = app.office.cancel(id, who, is_spent);
     app.office.sync().await?;
     outcome?;
+    due_stays::withdraw_if_suspended(app).await?;
     app.office.ensure_whole().await?;
     let witnessed = tokio::time::timeout(WITNESS_PATIENCE, follower::witness(app)).await;
     match witnessed.map_err(|_| uncompared())? {
@@ -632,13 +632,14 @@ async fn describe(app: &App, links: &[WaitingLink], with_reviews: bool) -> Resul
     let distinct = waiting_ends(links);
     let previews = app.site.preview_approvals(&distinct).await?;
     let previews: HashMap<_, _> = std::iter::zip(distinct, previews).collect();
-    let names = Names::new(app);
+    let (names, reasons) = (Names::new(app), Reasons::of(app, links).await?);
     let summary = |(links, waiting): (_, Vec<Pseudonym>)| {
         let own = waiting.iter().map(|id| previews[id].clone()).collect_vec();
         let (mut draft, review) = (
             of_links(&names, links)?,
             Review::from_previews(waiting, &own),
         );
+        draft.why_drafted = Some(reasons.tell(links));
         match with_reviews {
             true => add_review(&names, &mut draft, &review),
             false => draft.patients = review.patients().all().len() as u64,

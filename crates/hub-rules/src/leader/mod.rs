@@ -4,6 +4,7 @@
 mod announce;
 mod bulk;
 mod counts;
+mod cut_off_loads;
 mod gathering;
 mod meanwhile;
 mod next_entry;
@@ -20,9 +21,9 @@ use std::sync::Arc;
 
 use ed25519_dalek::VerifyingKey;
 use tamsin_protocol::{
-    Application, CallId, CopyName, Event, Incarnation, LogIndex, Millis, Precautions, Pseudonym,
-    Query, ReceiptKey, Reply, RosterSnapshot, SignedConfiguration, SignedHead, Signer, SiteId,
-    Subject, ToSite,
+    Application, CallId, CopyName, Event, Incarnation, LogIndex, Millis, Precautions, Query,
+    ReceiptKey, Reply, RosterSnapshot, SignedConfiguration, SignedHead, Signer, SiteId, Subject,
+    ToSite,
 };
 use tamsin_state::State;
 use tamsin_transparency::Growth;
@@ -93,6 +94,7 @@ pub(super) struct LeaderState {
     pub(super) gathering: Gathering,
     pub(super) keeping: Keeping,
     confirmations: Confirmations,
+    cut_off_loads: cut_off_loads::CutOffLoads,
     /// The queries that wait for the keepers to reach a new leader. See [`counts`].
     waiting_counts: Vec<(LinkId, CallId, Query)>,
     naming: Naming,
@@ -105,8 +107,6 @@ pub(super) struct LeaderState {
     built_at: Millis,
     /// Whether the last entry left the attestations and calls waiting. No two in a row do.
     was_last_entry_brief: bool,
-    /// Each leader goes once through the drafts that earlier releases left. This is where it goes on.
-    next_earlier_draft: Option<[Pseudonym; 2]>,
     /// Until the ledger says that it is over, the leader acts on nothing. It then goes on listening
     /// until enough keepers have been heard.
     survey: Option<Survey>,
@@ -153,6 +153,7 @@ impl LeaderState {
             gathering: Gathering::default(),
             keeping: Keeping::new(state, now, settings.receipt_key, precautions),
             confirmations: Confirmations::default(),
+            cut_off_loads: Default::default(),
             waiting_counts: Vec::new(),
             naming: Naming::new(&precautions.fail_together),
             taken_back: HashSet::new(),
@@ -160,7 +161,6 @@ impl LeaderState {
             told_subjects: Vec::new(),
             built_at: now,
             was_last_entry_brief: false,
-            next_earlier_draft: Some(Default::default()),
             survey: Survey::of(state, precautions),
             took_office_at: now,
             written_at: now,
@@ -225,6 +225,10 @@ impl LeaderState {
 
     pub(super) fn forget(&mut self, link: LinkId) {
         self.applicants.remove(&link);
+        if let Some(site) = self.site_at(link) {
+            let is_withheld = |call| self.confirmations.withholds(link, call);
+            self.cut_off_loads.end_session(site, is_withheld);
+        }
         self.confirmations.forget(link);
         self.preambles.remove(&link);
         if let Some(site) = self.sites.remove(&link) {

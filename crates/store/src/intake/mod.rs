@@ -59,6 +59,8 @@ pub enum StayRefusal {
     Blind,
     /// It would change a value, a label or a date of which the chart has a newer version.
     Outdated,
+    /// It is new, and some of its results are stored under another of the patient's encounters.
+    Overlapping,
 }
 
 impl Chart {
@@ -145,6 +147,7 @@ impl Chart {
         if is_relabelled {
             times.former_onsets.insert(onset(stored));
             self.forget_labelling(encounter);
+            self.history.note_labelled(encounter, as_of.labels_ms);
         }
         self.set_times(encounter, times);
         self.note_sent(encounter, &taken, false);
