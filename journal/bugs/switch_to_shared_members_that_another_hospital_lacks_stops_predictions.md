@@ -1,11 +1,14 @@
-# A switch to shared members that another hospital lacks stops predictions
+# A switch to shared members that another hospital lacked stopped predictions
 
-**Found by.** An independent test of audits and of candidates' readiness, at 06b20d1d. Release d5d8d780 has it too.
+**Found by** an independent test of audits and of candidates' readiness, at 06b20d1d. Release d5d8d780 has it too.
 
-**How it showed.** One hospital had set `min_serving_share = 0.9`, and the other had too few septic hours for a member. Both were ready for the switch, and the first then refused every prediction.
+**How it showed.** One hospital had set `min_serving_share = 0.9`, and another had too few septic hours for a member. Both were ready for the candidate, and after the switch the first refused every prediction.
 
-**The cause.** A site is ready by its own members, but answers by those of all hospitals.
+**The cause.** A site judges its readiness by its own members, but the setting counted every hospital's.
 
-**What was weighed.** Each site would have to report its share and the share that it demands. That changes a message, and has not been built. Holding the switch whenever any hospital lacks a member needs no message, but would let one small hospital block every federation that has not set a share. The bug refuses, and gives no wrong answer.
+**The fix.** The setting no longer demands another hospital's members that have seen too little sepsis, just as it demands none of a hospital that does not contribute. Risks still have the warning `partial_model`.
+We had first weighed having each site report the share that it demands, or holding the switch up whenever a hospital lacks a member. Neither would have been enough, since a hospital without septic labels can also arrive later.
 
-**The test.** [Its script](../../tests/known_bugs/model/switch_to_shared_members_that_another_hospital_lacks_stops_predictions.py) is an expected failure.
+**The tests** are `no_least_share_demands_the_members_of_another_hospital_that_has_too_little_sepsis` in `crates/site/src/extent.rs`, and the script of this name in `tests/known_bugs/fixed/`.
+
+**The cost.** None that we know of.

@@ -32,6 +32,21 @@ Our second guess was a fixed least number of septic hours. The last row refutes 
 1. **The level is corrected, and the share stays.** Below one septic hour in a hundred, the members' log-odds rise by 1.5 times the logarithm of how much rarer sepsis is. That is 1.1, 2.1, 3.1 and 4.8 at the rates of 0.49% to 0.04% above. One part is the usual correction for another prior. The other half is read off this table, and stands for patients learned by heart. A constant changes no AUROC within a hospital.
 2. **Members at home lose their standing between three quarters and a quarter of 256 septic hours,** or of the most that any hospital has, if that is less.
 3. **Shared members vote by their records times their rate,** up to one in a hundred, and not at all without sepsis. We have measured only the case without sepsis for `mlp`, and have taken the correction over from the trees.
+4. **Where such members lower a risk, they keep two fifths of their share.** The next section says why.
+
+## What the first three rules missed
+
+We had measured no synthetic records without a sign. `scripts/promises/accuracy.py` has such a hospital, and failed at once: its trees had settled 2.0 points below its base.
+So we compared mixes, with the level corrected. Each cell is the AUROC less the base's, with 30, 60 and 160 septic stays among 6,000 others, in one run.
+
+| share where the trees lower a risk, and where they raise it | no sign | real | `pair` | `rhythm` |
+|---|---|---|---|---|
+| 0.5, 0.5, as before | -4.1, -2.7, -0.9 | 1.3, 1.6, 0.6 | 12.8, 12.5, 13.1 | 7.2, 10.6, 11.0 |
+| 0.35, 0.35 | -2.4, -1.6, -0.4 | 1.4, 1.6, 0.7 | 12.4, 11.9, 12.6 | 6.6, 9.7, 10.0 |
+| **0.2, 0.5** | -1.6, -1.1, -0.2 | 1.2, 1.4, 0.7 | 13.0, 12.8, 13.4 | 6.4, 10.1, 10.4 |
+| 0.1, 0.5 | -1.0, -0.7, -0.1 | 1.0, 1.1, 0.6 | 12.9, 12.7, 13.3 | 5.7, 9.6, 10.0 |
+
+No mix is within a point of both the base and the old mix everywhere. The chosen one never loses a point to the old, and is within a point of the base from about 70 septic stays on. **With fewer, and nothing to find, the trees still cost up to 1.6 points.**
 
 ## Where the count comes from
 
@@ -47,4 +62,4 @@ A hospital states the count only if sepsis is scarce there. So all other contrib
 
 It would be one rule for all built-in learners, and we argued it through without building it. A score that chooses a weight must be in the checkpoint, and so needs a base in every run, which [took the trees from 0.3 s to 1.6 s or more](trees-from-counted-bits.md#what-failed).
 It would also be over the hospital's own base, and so would deny a weight to [trees that add fifteen points](../bugs/score_over_the_own_base_hides_what_members_are_worth.md) to the served one, and to those of the row with 30 septic stays, of whom three are held out.
-What it would gain is at most the 0.7 points that idle trees cost, and their refusals, which [the handover](one-handover.md) has ended.
+What it would gain is the 0.7 points that idle trees cost, or the 1.6 above, and their refusals, which [the handover](one-handover.md) has ended.

@@ -42,3 +42,5 @@ A hung learner holds a purge up for 30 s.
 ## A fault that it brought to light
 
 [An empty shard passed for a member](../bugs/empty_shard_passes_for_a_member_under_a_reprieve.md) under any reprieve.
+
+An outside script that samples a storm between its fence and its completion now finds no such time. A copy that samples from the acceptance on had 11 batches, none refused, and the worst at the retrained model's 92.7.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use tamsin_records::Row;
 
+use super::scarcity;
 use crate::{Driver, Model, Vote};
 
 /// The driver that stands for the members, which cannot say which measurement moved them.
@@ -51,15 +52,16 @@ pub(super) struct Mix {
 }
 
 impl Mix {
-    fn corrected(&self, members: f64) -> f64 {
-        match self.correction {
-            0.0 => members,
-            correction => 1.0 / (1.0 + libm::exp(-log_odds(members) - correction)),
+    fn corrected(&self, base: f64, members: f64) -> f64 {
+        if self.correction == 0.0 {
+            return members;
         }
+        let difference = log_odds(members) + self.correction - log_odds(base);
+        1.0 / (1.0 + libm::exp(-log_odds(base) - scarcity::believed(difference, self.correction)))
     }
 
     fn vote_of(&self, base: f64, members: Vote) -> Vote {
-        let risk = between(base, self.corrected(members.risk), self.share);
+        let risk = between(base, self.corrected(base, members.risk), self.share);
         Vote { risk, ..members }
     }
 }
@@ -105,8 +107,12 @@ impl Model for Mix {
         if self.share == 0.0 {
             return drivers;
         }
-        let members = self.corrected(self.members.risk(stay));
-        let effect = shift(self.base.risk(stay), members, self.share);
+        let base = self.base.risk(stay);
+        let effect = shift(
+            base,
+            self.corrected(base, self.members.risk(stay)),
+            self.share,
+        );
         drivers.extend(effect.is_finite().then(|| Driver {
             measurement: MEMBERS_DRIVER.into(),
             effect,

@@ -1,7 +1,8 @@
 //! What members count for if their hospital has seen little sepsis, as when its labels lag.
 //!
 //! Such members give everybody far too low a risk. If they have seen a few dozen septic patients they still
-//! rank patients well, so their level is corrected and their share stays. With fewer they have no standing.
+//! rank patients well, so their level is corrected, and they keep their share where they raise a risk.
+//! With fewer they have no standing.
 //! journal/decisions/members-that-saw-little-sepsis.md has the measurements.
 
 use tamsin_protocol::roughly;
@@ -18,6 +19,10 @@ const RISING_BETWEEN: [f64; 2] = [0.25, 0.75];
 /// Members' log-odds fall by this many times the logarithm of the rarity: once because they learn the lower
 /// rate, and half as much again because they learn their few septic patients by heart.
 const FALL: f64 = 1.5;
+
+/// Such members know too few kinds of sepsis to rule it out. So where they lower a risk they keep only this
+/// part of their share, once their level needs a correction of the second figure or more.
+const LOWERING: (f64, f64) = (0.4, 0.5);
 
 /// How much a hospital's base has learned from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -121,4 +126,12 @@ pub(super) fn correction(hospitals: impl Iterator<Item = (u64, Credit)>) -> f64 
         0 => 0.0,
         _ => FALL * libm::log(votes as f64 / rates as f64),
     }
+}
+
+/// How much counts of the `difference` between the members' log-odds, with this `correction`, and the base's.
+/// It rises with the difference and never faster, so the mix keeps any direction that both keep.
+pub(super) fn believed(difference: f64, correction: f64) -> f64 {
+    let (kept, full_at) = LOWERING;
+    let doubt = (1.0 - kept) * (correction / full_at).min(1.0);
+    difference - doubt * difference.min(0.0)
 }

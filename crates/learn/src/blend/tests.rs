@@ -286,10 +286,11 @@ fn members_at_home_that_have_seen_a_few_septic_patients_leave_the_base_as_it_is(
 }
 
 #[test]
-fn members_that_have_learned_a_low_rate_keep_their_share_and_are_raised_to_the_bases_level() {
+fn members_that_have_learned_a_low_rate_are_raised_to_the_bases_level_and_lower_a_risk_by_little() {
     for shared in [false, true] {
         let at = |log_odds| log_odds_at_the_first(shared, &[having_seen(500, log_odds, shared)]);
         assert!((at(-6.0) + 4.0).abs() < 0.1, "{}", at(-6.0));
-        assert!((at(0.0) - at(-6.0) - 3.0).abs() < 1e-3);
+        assert!((at(0.0) - at(-5.0) - 2.5).abs() < 1e-3);
+        assert!((at(-7.0) - at(-12.0) - 1.0).abs() < 1e-3);
     }
 }

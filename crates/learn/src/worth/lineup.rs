@@ -17,6 +17,9 @@ const NEGLIGIBLE_SHARE: f64 = 0.005;
 /// The members that are left must keep this part of the share, which they lose if their scores earn less.
 const SHARE_KEPT_MIN: f64 = 0.6;
 
+/// Or else this share, at which members bring nearly all their gain.
+const AMPLE_SHARE: f64 = 0.25;
+
 /// What members count for in a report if nobody has measured them. It is about the most that we have seen any add.
 const UNMEASURED_POINTS: f64 = 10.0;
 
@@ -217,7 +220,7 @@ impl Lineup {
         let (_, share_now) = self.rule_and_share(|it| 1.0 - it.lacking + it.stalled);
         lost <= SHARE_LACKING_MAX * found + ROUNDING
             && !loses_the_vote
-            && share_now >= SHARE_KEPT_MIN * self.whole.1
+            && share_now + ROUNDING >= AMPLE_SHARE.min(SHARE_KEPT_MIN * self.whole.1)
     }
 }
 

@@ -1,10 +1,5 @@
 """A hospital has set `min_serving_share = 0.9`. A candidate has shared members over the base, and another hospital has too few
-septic hours for any. Both sites are ready, and `tamsin model switch` exits with 0. The first then refuses every prediction.
-
-It breaks promises 31 and 133.
-Cause: `Lineage::refusal_under` in crates/unlearn/src/train/lineage.rs judges only a site's own members by its own setting,
-while `Extent::without` in crates/site/src/extent.rs counts those of every hospital.
-Right: a site is not ready while the members of all the hospitals together are fewer than it demands.
+septic hours for any. The first must go on answering after the switch, or else hold it up (promises 31 and 133).
 
 With `control`, the other hospital has enough septic hours."""
 
