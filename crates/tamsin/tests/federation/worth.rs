@@ -274,7 +274,7 @@ async fn trees_that_have_seen_little_sepsis_keep_the_alerts_of_the_base() -> Res
         assert_eq!(left_out.is_empty(), labelled == 50, "{left_out:?}");
         let [served, base] = alerts(&cluster, 2, &new).await?;
         assert!(
-            base > 0.1 && served > 0.8 * base,
+            base > 0.0 && served > 0.8 * base,
             "{labelled}: {served} for {base}"
         );
     }

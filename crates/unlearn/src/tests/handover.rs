@@ -39,6 +39,7 @@ fn contributed(site: &Stepped) -> Vec<bool> {
 fn erase(site: &mut Stepped, person: Person) {
     site.reprieve(&site.reprieved | &[person].into());
     site.erase([person]);
+    site.remove_stays();
     site.run_all_but_replays();
 }
 

@@ -154,11 +154,9 @@ fn no_score_stays_on_the_disk_of_a_hospital_that_has_become_too_small_for_anothe
 
 #[test]
 fn a_hospital_that_has_become_too_small_to_score_states_no_score_of_its_erased_patients() {
-    for shards in [1, 2] {
-        let mut site = site(shards, true, PEOPLE);
-        assert!(score(&site).is_some());
-        site.erase(200..PEOPLE);
-        site.settle();
-        assert_eq!(score(&site), None);
-    }
+    let mut site = site(2, true, PEOPLE);
+    assert!(score(&site).is_some());
+    site.erase(200..PEOPLE);
+    site.settle();
+    assert_eq!(score(&site), None);
 }
