@@ -40,3 +40,21 @@ That closes four of the five rows for them, and leaves the first open if the lea
 ## What it costs
 
 A new slow learner at a weight over 0.05 is refused while it retrains, however little it adds. `tamsin plan` therefore recommends 0.05 for members that add under a point.
+
+## A gap in our first version
+
+The rule weighed hospitals by their records, while the vote had begun to weigh them by [their sepsis](members-that-saw-little-sepsis.md) too. So two large hospitals with next to no vote could cover for a small one that had nearly all of it.
+An outside test tried that with hospitals that had no sepsis at all, which the rule did leave out. Reading its case showed us the gap. The rule now goes by the same weights as the vote, and `members_with_next_to_no_vote_do_not_cover_for_a_small_hospitals` tests it.
+
+## What is left
+
+`scripts/promises/accuracy.py` has two hospitals with a sign and two without, at one of which sepsis is rare. With `trees` it passes: of 100 batches during steady erasures none was refused or a point worse, and no answer was poor after a pause or a lost disk.
+With `mlp` it fails. The two finders earn the weight for all, and that costs points where no patient shows the sign. These are AUROC less the base's, with about 120 septic patients at each hospital.
+
+| | with the sign | without it, and rare | without it, and small |
+|---|---|---|---|
+| 0718e156, one run | +10.3, +12.8 | -5.4 | -3.7 |
+| now, two runs | +10.3, +12.1 | -1.7, -3.1 | -1.9 |
+
+At the rare hospital, one retraining also differed from the next by over a point. We did not mend this. A hospital's own score cannot tell whether its patients lack the sign or its member has missed it, and in the second case the weight brings ten points.
+The mix that [lowers a risk by little](members-that-saw-little-sepsis.md#what-the-first-three-rules-missed) cut such a loss by over half for trees, and is the next thing to try at a hospital that is no finder.

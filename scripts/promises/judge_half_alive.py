@@ -13,7 +13,7 @@ def handover_ends(h: History) -> Iterator:
         waited = h.fenced[e["patient"]] - h.must[e["patient"]]
         yield h.fenced[e["patient"]] < e["t1"], e, f"{e['patient']} was not fenced in {e['t1'] - e['t0']:.0f} s after {e['what']}"
         if e["what"] in ("nothing", "its workers were frozen"):
-            yield waited < 3 * h.terms["lease"] + 1 + h.grace + h.terms["approved_seconds"], e, f"a fence took {waited:.1f} s after {e['what']}"
+            yield waited < min(3 * h.terms["lease"] + 1, h.terms["lease"] + 11, 38) + h.grace + h.terms["approved_seconds"], e, f"a fence took {waited:.1f} s after {e['what']}"
 
 
 @promise(230)

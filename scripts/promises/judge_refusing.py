@@ -35,7 +35,7 @@ def is_justified(e: dict) -> bool:
 @promise(130)
 def too_few_members(h: History) -> Iterator:
     """A hospital that is being filled may send no members at all, so the shares are not judged meanwhile.
-    The run counts as a test only if a site had the default settings."""
+    The run counts as a test only if the site with the default settings did refuse."""
     cases = list(judge_shares(h)) if h.applies(130) else []
     scenes = h.by_op["default-settings"]
     cases += [(e["has_answered"], e, "40 s after the faults and the erasures had ended, it still refused") for e in scenes]
@@ -44,7 +44,7 @@ def too_few_members(h: History) -> Iterator:
         has_default = any(scene["site"] == e["site"] and scene["t0"] < e["t1"] and e["t0"] < scene["t1"] for scene in scenes)
         cases.append((has_default, e, "it has min_serving_share = 0, and refused for want of members"))
         cases.append((is_justified(e), e, "it refused with over nine tenths of its members"))
-    return (case for case in cases if scenes or not case[0])
+    return (case for case in cases if refusals or not case[0])
 
 
 def judge_shares(h: History) -> Iterator:

@@ -2,8 +2,6 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Manifest;
-
 /// How many members a hospital should have, how many it lacks, and how well they score.
 ///
 /// It depends on the hospital's history, so it is no part of any name or of the ledger. It decides only
@@ -51,17 +49,6 @@ impl MemberReport {
             && self.percent_lost <= 100
             && self.members_due.checked_mul(self.slices).is_some()
             && self.slices_lacking <= self.slices_due()
-    }
-}
-
-impl Manifest {
-    /// How many members it should have, and how many of their slices are out of service.
-    pub fn members_due(&self) -> (u32, u32) {
-        let heads = (0..).zip(&self.shards);
-        let due = heads.filter(|(shard, _)| self.trimmed.binary_search(shard).is_err());
-        due.fold((0, 0), |(members, lacking), (_, head)| {
-            (members + 1, lacking + self.slices - head.slices)
-        })
     }
 }
 

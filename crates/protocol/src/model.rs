@@ -237,6 +237,15 @@ pub struct Manifest {
 }
 
 impl Manifest {
+    /// How many members it should have, and how many of their slices are out of service.
+    pub fn members_due(&self) -> (u32, u32) {
+        let heads = (0..).zip(&self.shards);
+        let due = heads.filter(|(shard, _)| self.trimmed.binary_search(shard).is_err());
+        due.fold((0, 0), |(members, lacking), (_, head)| {
+            (members + 1, lacking + self.slices - head.slices)
+        })
+    }
+
     /// Whether any site could mean it.
     pub fn is_possible(&self) -> bool {
         let (shards, slices) = (self.shards.len(), self.slices);

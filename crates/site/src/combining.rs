@@ -44,7 +44,7 @@ impl Verdicts {
             let seating = seatings.entry(*site).or_default();
             match member.refusal {
                 Some(_) => seating.left_out += 1,
-                None => seating.served += 1,
+                None => (seating.served, seating.vote) = (seating.served + 1, Some(member.vote)),
             }
             seating.without_sepsis += u32::from(matches!(
                 member.refusal,

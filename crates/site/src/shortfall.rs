@@ -15,6 +15,8 @@ pub(crate) struct Seating {
     /// Whether all that it sent is refused.
     pub(crate) is_refused: bool,
     pub(crate) served: u32,
+    /// The part of their vote that those keep, if there are any.
+    pub(crate) vote: Option<f64>,
     pub(crate) left_out: u32,
     /// Those of them that are left out only because they have yet to arrive.
     pub(crate) missing: u32,
@@ -64,6 +66,7 @@ impl Shortfall {
                 None if site == own && has_patients && members.own.is_none() => Hospital {
                     is_own: true,
                     records: typical,
+                    vote: 1.0,
                     members: 1,
                     lacking: 1.0,
                     stalled: 0.0,
@@ -144,6 +147,7 @@ fn reported(
     Some(Hospital {
         is_own: false,
         records,
+        vote: seating.vote.unwrap_or(1.0),
         members: report.members_due,
         lacking,
         stalled: on_their_way.min(lacking) * f64::from(is_stalled),

@@ -264,6 +264,7 @@ impl Engine {
         }
         env.oracle.violation = env.oracle.violation.take().or(verdict.err());
         env.counts.reprieved_members += std::mem::take(&mut self.inspector.reprieved_members);
+        env.counts.handovers += std::mem::take(&mut self.inspector.handovers);
         step.reports
     }
 

@@ -30,6 +30,10 @@ pub(crate) struct Inspector {
     pub reprieved: Patients,
     /// How many contributions have used one.
     pub reprieved_members: u64,
+    /// Whether tainted members have served since the last contribution that lacked any member.
+    is_handing_over: bool,
+    /// How often clean members have then taken their place.
+    pub handovers: u64,
 }
 
 impl Inspector {
@@ -47,6 +51,8 @@ impl Inspector {
             batches: BTreeMap::new(),
             reprieved: Patients::default(),
             reprieved_members: 0,
+            is_handing_over: false,
+            handovers: 0,
         }
     }
 
@@ -131,6 +137,9 @@ impl Inspector {
         let (base, members) = contribution.parts.shared.split_at(contribution.base_parts);
         let in_members = erased_in(members) | erased_in(&contribution.parts.home);
         self.reprieved_members += u64::from(!in_members.is_empty());
+        let is_whole = (contribution.report.as_ref()).is_some_and(|it| it.slices_lacking == 0);
+        self.handovers += u64::from(self.is_handing_over && is_whole && in_members.is_empty());
+        self.is_handing_over = is_whole && !in_members.is_empty();
         let excused = self.reprieved & contribution.reprieved.iter().copied().collect();
         let wrong = erased_in(base) | (in_members - excused);
         match wrong.is_empty() {

@@ -136,6 +136,8 @@ pub struct Counts {
     pub writes_beside_a_touch: u64,
     /// Contributions with a member that served while it was retrained.
     pub reprieved_members: u64,
+    /// Times that clean members took the place of those, with no contribution between that lacked any.
+    pub handovers: u64,
     /// Frames that were rewritten without an erased stay.
     pub removed_stays: u64,
     /// Times that the hubs came back with their memory, on a ledger that had lost entries.
@@ -185,6 +187,7 @@ impl std::ops::AddAssign for Counts {
         self.returned_fences += other.returned_fences;
         self.writes_beside_a_touch += other.writes_beside_a_touch;
         self.reprieved_members += other.reprieved_members;
+        self.handovers += other.handovers;
         self.removed_stays += other.removed_stays;
         self.resumptions += other.resumptions;
         self.completed_after_decisions += other.completed_after_decisions;

@@ -137,7 +137,7 @@ fn clean_stops_and_changes_of_the_lease_keep_every_promise() {
 #[test]
 fn members_are_handed_over_and_never_for_too_long() {
     let counts = run_all(20_000..20_300);
-    assert!(counts.reprieved_members > 50, "{counts:?}");
+    assert!(counts.handovers > 50, "{counts:?}");
 }
 
 #[test]

@@ -50,6 +50,7 @@ pub fn hospital(
     Ok(Hospital {
         is_own: false,
         records,
+        vote: 1.0,
         members: members.len() as u32,
         lacking: 1.0,
         stalled: 0.0,

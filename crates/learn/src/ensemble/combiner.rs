@@ -48,6 +48,8 @@ pub struct MemberStatus {
     pub refusal: Option<Error>,
     /// Which of its hospital's shards it is.
     pub shard: u32,
+    /// The part of its vote that it keeps. That is less than 1 if sepsis is rare at its hospital.
+    pub vote: f64,
     has_seen_sepsis: bool,
     has_failed: Arc<AtomicBool>,
 }
@@ -172,6 +174,7 @@ impl<R: Runtime> Assembler<R> {
                 part: part.digest(),
                 refusal: outcome.as_ref().err().cloned(),
                 shard: member.shard,
+                vote,
                 has_seen_sepsis: member.has_seen_sepsis,
                 has_failed: Arc::clone(&known.has_failed),
             });

@@ -33,6 +33,8 @@ pub struct Hospital {
     pub is_own: bool,
     /// How many records it should have.
     pub records: u64,
+    /// The part of their vote that its members keep, by the sepsis that it has seen. It is above zero.
+    pub vote: f64,
     /// How many members it should have.
     pub members: u32,
     /// The share of them that the site lacks, from 0 to 1.
@@ -226,7 +228,7 @@ impl Lineup {
 
 /// How much each hospital counts: as in the members' vote, where no other can claim to be too large.
 fn weights(hospitals: &[Hospital]) -> Vec<f64> {
-    let records = |it: &Hospital| it.records as f64;
+    let records = |it: &Hospital| it.records as f64 * it.vote;
     let mut others = Vec::from_iter(hospitals.iter().filter(|it| !it.is_own).map(records));
     consensus::cap(
         hospitals.iter().find(|it| it.is_own).map(records),

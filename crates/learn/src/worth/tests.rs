@@ -22,6 +22,7 @@ fn hospitals(count: usize, gains: Option<[i16; 8]>) -> Vec<Hospital> {
     let hospital = |place| Hospital {
         is_own: place == 0,
         records: 262_144,
+        vote: 1.0,
         members: 1,
         lacking: 0.0,
         stalled: 0.0,
@@ -391,4 +392,14 @@ fn a_small_hospitals_lucky_score_causes_no_refusal_and_a_certain_one_does() {
     };
     assert!(answers_with([3, 7, 13, 18, 24, 33, 37, 39]));
     assert!(!answers_with([1, 3, 6, 9, 12, 16, 18, 19]));
+}
+
+#[test]
+fn members_with_next_to_no_vote_do_not_cover_for_a_small_hospitals() {
+    let answers_if_the_others_keep = |vote| {
+        let mut all = without_last(hospitals(3, None), 1);
+        (all[0].vote, all[1].vote, all[2].records) = (vote, vote, 20_000);
+        lineup(&all, Blending::SHARED.chosen(0.5)).allows_answers()
+    };
+    assert_eq!([1.0, 0.02].map(answers_if_the_others_keep), [true, false]);
 }

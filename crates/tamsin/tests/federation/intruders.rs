@@ -264,10 +264,13 @@ async fn bad_contributions_are_rejected_and_reported(name: &str) -> Result<()> {
         tamsin_learn::learner(&hub.plan.spec)?,
         stays(1).remove(0).rows,
     );
+    // A member that has seen no sepsis would be left out for that alone.
+    let mut septic = stay.clone();
+    (septic.iter_mut()).for_each(|row| row.label = Some(row.hour % 2 == 0));
     let mut tally = learner.tally();
     tally.insert(
         0,
-        &learner.train(learner.start([0; 32])?, &[&stay], [0; 32])?,
+        &learner.train(learner.start([0; 32])?, &[&septic], [0; 32])?,
     )?;
     let honest = tally.parts([0; 32]).shared[0].bytes().to_vec();
     let full_of = |value: f32| {

@@ -49,6 +49,7 @@ impl Members {
             let hospital = |place| Hospital {
                 is_own: place == 0,
                 records: self.records,
+                vote: 1.0,
                 members: layout.shards,
                 lacking: 1.0 - share,
                 stalled: 0.0,
