@@ -43,8 +43,7 @@ A new slow learner at a weight over 0.05 is refused while it retrains, however l
 
 ## A gap in our first version
 
-The rule weighed hospitals by their records, while the vote had begun to weigh them by [their sepsis](members-that-saw-little-sepsis.md) too. So two large hospitals with next to no vote could cover for a small one that had nearly all of it.
-An outside test tried that with hospitals that had no sepsis at all, which the rule did leave out. Reading its case showed us the gap. The rule now goes by the same weights as the vote, and `members_with_next_to_no_vote_do_not_cover_for_a_small_hospitals` tests it.
+It weighed hospitals by their records alone, so [two with next to no vote covered for the one that carried it](../bugs/members_with_almost_no_vote_cover_for_the_one_that_carries_it.md).
 
 ## What is left
 
