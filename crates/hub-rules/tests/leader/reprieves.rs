@@ -195,7 +195,8 @@ fn a_silent_holders_members_stop_at_once_and_are_fenced_unless_it_returns_within
 #[test]
 fn a_change_of_the_duration_shortens_an_open_erasures_time_and_never_lengthens_it() {
     for (duration_ms, ends_after_ms) in [
-        (0, 0),
+        // Without an approved duration it is a handover, which is 16 s under this lease.
+        (0, 12_800),
         (10_000, 8_000),
         (DURATION_MS * 9, DURATION_MS - EARLY_MS),
     ] {
