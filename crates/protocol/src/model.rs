@@ -237,6 +237,15 @@ pub struct Manifest {
 }
 
 impl Manifest {
+    /// How many members it should have, and how many of their slices are out of service.
+    pub fn members_due(&self) -> (u32, u32) {
+        let heads = (0..).zip(&self.shards);
+        let due = heads.filter(|(shard, _)| self.trimmed.binary_search(shard).is_err());
+        due.fold((0, 0), |(members, lacking), (_, head)| {
+            (members + 1, lacking + self.slices - head.slices)
+        })
+    }
+
     /// Whether any site could mean it.
     pub fn is_possible(&self) -> bool {
         let (shards, slices) = (self.shards.len(), self.slices);
@@ -332,6 +341,8 @@ pub struct Contribution {
     pub report: Option<MemberReport>,
     /// Whether the hospital shares nothing that it learns, so that the report stays at home too.
     pub is_withheld: bool,
+    /// How many in a hundred of the hospital's records its members have yet to learn from.
+    pub percent_unlearned: u8,
 }
 
 /// The report tells of the site's history, so a twin's contribution is the same even with another.
@@ -344,6 +355,7 @@ impl PartialEq for Contribution {
             reprieved,
             report: _,
             is_withheld: _,
+            percent_unlearned: _,
         } = self;
         (manifest, parts) == (&other.manifest, &other.parts)
             && (base_parts, reprieved) == (&other.base_parts, &other.reprieved)
@@ -376,6 +388,7 @@ impl Contribution {
             reprieved: Vec::new(),
             report: None,
             is_withheld: false,
+            percent_unlearned: 0,
         }
     }
 }

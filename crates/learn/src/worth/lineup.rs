@@ -17,6 +17,9 @@ const NEGLIGIBLE_SHARE: f64 = 0.005;
 /// The members that are left must keep this part of the share, which they lose if their scores earn less.
 const SHARE_KEPT_MIN: f64 = 0.6;
 
+/// Or else this share, at which members bring nearly all their gain.
+const AMPLE_SHARE: f64 = 0.25;
+
 /// What members count for in a report if nobody has measured them. It is about the most that we have seen any add.
 const UNMEASURED_POINTS: f64 = 10.0;
 
@@ -30,6 +33,8 @@ pub struct Hospital {
     pub is_own: bool,
     /// How many records it should have.
     pub records: u64,
+    /// The part of their vote that its members keep, by the sepsis that it has seen. It is above zero.
+    pub vote: f64,
     /// How many members it should have.
     pub members: u32,
     /// The share of them that the site lacks, from 0 to 1.
@@ -217,13 +222,13 @@ impl Lineup {
         let (_, share_now) = self.rule_and_share(|it| 1.0 - it.lacking + it.stalled);
         lost <= SHARE_LACKING_MAX * found + ROUNDING
             && !loses_the_vote
-            && share_now >= SHARE_KEPT_MIN * self.whole.1
+            && share_now + ROUNDING >= AMPLE_SHARE.min(SHARE_KEPT_MIN * self.whole.1)
     }
 }
 
 /// How much each hospital counts: as in the members' vote, where no other can claim to be too large.
 fn weights(hospitals: &[Hospital]) -> Vec<f64> {
-    let records = |it: &Hospital| it.records as f64;
+    let records = |it: &Hospital| it.records as f64 * it.vote;
     let mut others = Vec::from_iter(hospitals.iter().filter(|it| !it.is_own).map(records));
     consensus::cap(
         hospitals.iter().find(|it| it.is_own).map(records),
