@@ -13,8 +13,14 @@ PATIENTS = 5
 
 
 def copy(source: Path, target: Path) -> None:
+    """A hub keeps its stamp, as on a disk that is rolled back in place. A site that is restored along with its hub
+    would assume a loss, and that alarm would hide what these tests ask of the records alone."""
+    stamp, kept = target / "stamp", target.with_name("stamp")
+    has_stamp = (target / "ledger").is_dir() and stamp.exists() and stamp.rename(kept)
     shutil.rmtree(target, ignore_errors=True)
     shutil.copytree(source, target)
+    if has_stamp:
+        kept.rename(stamp)
 
 
 def copy_without_log(mirror: Path, target: Path) -> None:
