@@ -15,10 +15,10 @@ use serde::{Deserialize, Serialize};
 use tamsin_files::{exists, if_present};
 
 use crate::database::{Database, FILE, Fault, LOG_FILE};
+use crate::write_ahead_log::{self, Frames};
 
 /// The files of a trail's database, in the order of copying.
 pub const FILES: [&str; 2] = [FILE, LOG_FILE];
-const LOG_HEADER_BYTES: u64 = 32;
 
 /// Which events a trail has.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,12 +90,14 @@ fn unite(
     patience: Duration,
 ) -> Result<Copied, Fault> {
     let fetch = |from: &Path, to: &Path| {
-        let was_read = copy_while(from, to, patience, || ())?;
+        let is_whole = copy_while(from, to, patience, || ())?;
         if !exists(&to.join(FILE))? {
             return Ok(Found::Nothing);
+        } else if !is_whole {
+            return Ok(Found::Damaged);
         }
         match Database::open_sound(to) {
-            Ok(database) if was_read => Ok(Found::Sound(database)),
+            Ok(database) => Ok(Found::Sound(database)),
             Err(fault) if !fault.is_damage() => Err(fault),
             _ => Ok(Found::Damaged),
         }
@@ -149,7 +151,7 @@ fn clear(folder: &Path) -> io::Result<()> {
 }
 
 /// Copies the files of one database, and calls `meanwhile` after each. Returns whether all of them could
-/// be read.
+/// be read, and SQLite will see every commit in them.
 fn copy_while(
     from: &Path,
     to: &Path,
@@ -157,6 +159,7 @@ fn copy_while(
     mut meanwhile: impl FnMut(),
 ) -> io::Result<bool> {
     let (folder, deadline) = (File::open(from)?, Instant::now() + patience);
+    let mut last_break = None;
     loop {
         // This asks the site to put off its checkpoints. The copy is sound without that, but a long
         // trail of a busy site would never be finished in time.
@@ -172,7 +175,12 @@ fn copy_while(
             meanwhile();
         }
         if log_header(from)? == header {
-            return Ok(was_read);
+            // The site may have written a frame just after it was read, so a break must show twice.
+            let broken = Frames::of(to)?.broken_at.map(|offset| (offset, header));
+            if broken.is_none() || broken == last_break {
+                return Ok(was_read && broken.is_none());
+            }
+            last_break = broken;
         }
         if Instant::now() > deadline {
             return Err(io::Error::other(
@@ -191,7 +199,8 @@ pub(crate) fn is_under_way(folder: &Path) -> bool {
 fn log_header(folder: &Path) -> io::Result<Vec<u8>> {
     let mut header = Vec::new();
     if let Some(log) = if_present(File::open(folder.join(LOG_FILE)))? {
-        tamsin_files::copy_around(&log, 0..LOG_HEADER_BYTES, &mut header)?;
+        let bytes = 0..write_ahead_log::HEADER_BYTES as u64;
+        tamsin_files::copy_around(&log, bytes, &mut header)?;
     }
     Ok(header)
 }
@@ -290,6 +299,26 @@ mod tests {
             assert_eq!(events_in(to.path()), 300, "{own:?} {mirror:?}");
             assert_eq!(copy.may_lack_lines, may_lack_lines, "{own:?} {mirror:?}");
             assert_eq!(copy.damaged.len(), own.1.iter().chain(&mirror.1).count());
+        }
+    }
+
+    #[test]
+    fn a_rotten_bit_in_the_log_hides_no_later_commit_from_a_backup_or_a_start() {
+        const FRAME_BYTES: usize = 24 + write_ahead_log::PAGE;
+        let site = tempfile::tempdir().unwrap();
+        let database = Database::open(site.path()).unwrap();
+        (1..9).for_each(|id| add(&database, id..id + 1));
+        drop(database);
+        let sound = fs::read(site.path().join(LOG_FILE)).unwrap();
+        // In the header, and in the salt, the checksum and the page of the last commit but three.
+        let frame = sound.len() - 4 * FRAME_BYTES;
+        for place in [17, 25, frame + 9, frame + 17, frame + 900] {
+            let (mut rotten, to) = (sound.clone(), tempfile::tempdir().unwrap());
+            rotten[place] ^= 1;
+            fs::write(site.path().join(LOG_FILE), rotten).unwrap();
+            assert_eq!(copied(site.path(), None, to.path()).damaged.len(), 1);
+            assert_eq!(events_in(to.path()), 8, "{place}");
+            assert!(Database::open(site.path()).is_err_and(|fault| fault.is_damage()));
         }
     }
 

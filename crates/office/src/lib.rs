@@ -33,6 +33,7 @@ mod taken;
 mod tests;
 mod throttle;
 mod unlogged;
+mod write_ahead_log;
 mod writer;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -6,22 +6,18 @@
 
 use std::collections::HashMap;
 use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use tamsin_files::if_present;
 
 use crate::database::{FILE, Fault, LOG_FILE, PAGE_BYTES, Row};
+use crate::write_ahead_log::{self, Frames, PAGE};
 
-/// The size of SQLite's pages, which every release has set.
-const PAGE: usize = 1_024;
 /// The first byte of a page that has rows.
 const LEAF: u8 = 13;
 /// The most and the least of a long row that lies in its own page.
 const LOCAL_MAX: usize = PAGE - 35;
 const LOCAL_MIN: usize = (PAGE - 12) * 32 / 255 - 23;
-const LOG_HEADER_BYTES: usize = 32;
-const FRAME_HEADER_BYTES: usize = 24;
 
 /// Shows `visit` every sound row in `folder`, some at a time, in no order and perhaps more than once.
 /// It changes nothing there.
@@ -61,27 +57,11 @@ struct Pages {
 impl Pages {
     fn open(folder: &Path) -> Result<Self, Fault> {
         let open = |name| if_present(File::open(folder.join(name)));
-        let length = |file: &Option<File>| {
-            file.as_ref()
-                .map_or(Ok(0), |it| it.metadata().map(|it| it.len()))
-        };
         let (database, log) = (open(FILE)?, open(LOG_FILE)?);
-        let (mut frames, mut committed) = (Vec::new(), 0);
-        // The log's header and each of its present frames have the same salt.
-        let header = read::<LOG_HEADER_BYTES>(&log, 0).unwrap_or_default();
-        for offset in (LOG_HEADER_BYTES as u64..length(&log)?).step_by(FRAME_HEADER_BYTES + PAGE) {
-            let frame = read::<FRAME_HEADER_BYTES>(&log, offset);
-            if let Some(frame @ [a, b, c, d, ..]) = frame.filter(|it| it[8..16] == header[16..24]) {
-                let place = offset + FRAME_HEADER_BYTES as u64;
-                frames.push((u32::from_be_bytes([a, b, c, d]), place));
-                if frame[4..8] != [0; 4] {
-                    committed = frames.len();
-                }
-            }
-        }
-        frames.truncate(committed);
+        let metadata = database.as_ref().map(File::metadata).transpose()?;
+        let frames = Frames::of(folder)?.pages;
         Ok(Self {
-            database_pages: length(&database)? / PAGE as u64,
+            database_pages: metadata.map_or(0, |it| it.len()) / PAGE as u64,
             database,
             log,
             logged: frames.iter().map(|&(_, place)| place).collect(),
@@ -139,10 +119,8 @@ impl Pages {
     }
 }
 
-fn read<const BYTES: usize>(file: &Option<File>, offset: u64) -> Option<[u8; BYTES]> {
-    let mut bytes = [0; BYTES];
-    let read = file.as_ref()?.read_exact_at(&mut bytes, offset);
-    read.ok().map(|()| bytes)
+fn read(file: &Option<File>, offset: u64) -> Option<[u8; PAGE]> {
+    write_ahead_log::read(file.as_ref()?, offset)
 }
 
 /// The bytes of each of a record's five columns.
