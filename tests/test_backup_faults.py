@@ -1,10 +1,13 @@
 """A backup that exits with 0 is whole, and a restore neither loses nor erases in silence."""
 
+import contextlib
+import fcntl
 import os
 import re
 import shutil
 import signal
 import subprocess
+from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
@@ -24,6 +27,7 @@ from test_backups import (
     restore,
 )
 from test_disks import ask, fill, references, set_mirror, status
+from test_disks_in_doubt import cut_power, roll_back_in_place, take_snapshot
 
 TRAIL = "office/audit-trail.sqlite"
 CSV = {"Content-Type": "text/csv"}
@@ -83,6 +87,17 @@ def rot_records(copy: Path) -> None:
         segment.write_bytes(bytes(segment.stat().st_size))
 
 
+@contextlib.contextmanager
+def held_for_a_backup(office: Path) -> Iterator[None]:
+    """The site makes no checkpoint meanwhile."""
+    folder = os.open(office, os.O_RDONLY)
+    try:
+        fcntl.flock(folder, fcntl.LOCK_SH)
+        yield
+    finally:
+        os.close(folder)
+
+
 def lose_both_disks(net: Federation, mirror: Path) -> None:
     lose_data(net, SITE)
     shutil.rmtree(mirror)
@@ -126,6 +141,14 @@ def test_a_backup_fails_if_it_cannot_tell_what_lies_among_the_keys(federation, s
     assert done.returncode != 0 and "unreadable.key" in done.stderr
 
 
+def test_a_backup_fails_if_the_trails_file_is_gone(federation, shelf) -> None:
+    folder = started(federation).folder / SITE
+    for file in folder.glob(f"data/{TRAIL}*"):
+        file.unlink()
+    done = attempt("backup", folder, shelf, "--no-records")
+    assert done.returncode == 1 and "trail's file is gone" in done.stderr
+
+
 def test_a_backup_mends_the_recovery_log_from_its_spare(federation, shelf) -> None:
     net = started(federation)
     ask(net, "DSR-1")
@@ -163,6 +186,69 @@ def test_no_backup_that_lacks_records_replaces_or_hides_one_that_has_them(federa
     await_stamp(net)
     newest = back_up(net, shelf, "--keep", "1")["data"]
     assert list(shelf.glob("*-data.tar")) == [newest]
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+def test_no_backup_of_a_disk_that_went_back_replaces_one_from_after_its_snapshot(
+    federation, shelf, tmp_path, is_running
+) -> None:
+    net = started(federation)
+    net.kill(SITE)
+    take_snapshot(data := net.folder / SITE / "data", tmp_path / "snapshot")
+    net.start(SITE).load(SITE, ["c"])
+    whole = back_up(net, shelf)["data"]
+    cut_power(net)
+    roll_back_in_place(data, tmp_path / "snapshot")
+    if is_running:
+        net.start(SITE)
+        eventually(lambda: not (data / "stamp").exists())
+    for _ in range(2):
+        done = attempt("backup", net.folder / SITE, shelf, "--keep", "1")
+        assert done.returncode == 1 and whole.name in done.stderr and whole.exists()
+    lose_data(net, SITE)
+    restore(net, shelf)
+    expect_records(net.start(HUB), 24)
+    eventually(lambda: attempt("backup", net.folder / SITE, shelf, "--keep", "1").returncode == 0)
+    assert len(list(shelf.glob("*-data.tar"))) == 1
+
+
+def test_a_reboot_alone_keeps_no_old_backup(federation, shelf) -> None:
+    net = started(federation)
+    back_up(net, shelf)
+    cut_power(net)
+    net.start(SITE)
+    eventually(lambda: not (net.folder / SITE / "data/stamp").exists())
+    newest = back_up(net, shelf, "--keep", "1")["data"]
+    assert list(shelf.glob("*-data.tar")) == [newest]
+
+
+def test_a_removed_hospital_that_was_restored_deletes_its_old_backups(federation, shelf) -> None:
+    net = federation(2, "--lease", "1s").start()
+    net.load(SITE, ["a", "b"])
+    tamsin("remove", net.folder / "site-2", SITE, "--yes")
+    whole = back_up(net, shelf)
+    lose_data(net, SITE)
+    tamsin("restore", net.folder / SITE, whole["data"])
+    assert attempt("backup", net.folder / SITE, shelf, "--keep", "1").returncode == 1
+    net.start(SITE)
+    eventually(lambda: attempt("backup", net.folder / SITE, shelf, "--keep", "1").returncode == 0)
+    assert len(list(shelf.glob("*-data.tar"))) == 1
+
+
+def test_a_rotten_frame_in_the_log_of_the_trail_hides_no_request(federation, shelf) -> None:
+    net = started(federation)
+    cases = ask_for_forty(net, data := net.folder / SITE / "data")
+    cases |= (later := {f"CASE-{number}" for number in range(40, 50)})
+    with held_for_a_backup(data / "office"):
+        for case in sorted(later):
+            ask(net, case)
+        net.kill(SITE)
+    with open(data / f"{TRAIL}-wal", "r+b") as log:
+        log.seek(log.read().index(b"CASE-42"))
+        log.write(b"c")
+    done = attempt("backup", net.folder / SITE, shelf)
+    assert done.returncode == 1 and "is damaged" in done.stderr
+    assert cases_in_trail(net.start(SITE)) == cases
 
 
 def test_an_earlier_releases_backup_of_records_is_restored_beside_a_later_one(federation, shelf) -> None:
@@ -340,8 +426,10 @@ def test_no_backup_has_a_standby_and_a_restore_says_so(with_standby, shelf) -> N
     assert not standby_answers(net)
 
 
-@pytest.mark.parametrize("is_erased", [True, False])
-def test_the_standby_of_a_copied_folder_is_silent_until_a_hub_clears_it(with_standby, shelf, is_erased) -> None:
+@pytest.mark.parametrize(("is_erased", "has_data"), [(True, True), (True, False), (False, True)])
+def test_the_standby_of_a_copied_folder_is_silent_until_a_hub_clears_it(
+    with_standby, shelf, is_erased, has_data
+) -> None:
     net, patient = with_standby
     net.kill(SITE)
     shutil.copytree(folder := net.folder / SITE, shelf / SITE)
@@ -349,7 +437,7 @@ def test_the_standby_of_a_copied_folder_is_silent_until_a_hub_clears_it(with_sta
         net.erase("site-2", [patient], "complete")
     net.kill(HUB)
     shutil.rmtree(folder)
-    shutil.copytree(shelf / SITE, folder)
+    shutil.copytree(shelf / SITE, folder, ignore=None if has_data else shutil.ignore_patterns("data"))
     net.witness(SITE).unlink()
     for _ in ("first start", "restart"):
         assert not standby_answers(net.start(SITE))

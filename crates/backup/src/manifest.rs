@@ -28,6 +28,9 @@ pub(crate) struct Manifest {
     /// Whether the site was not shown to have all the records that it had confirmed.
     #[serde(default)]
     pub may_lack_records: bool,
+    /// With a site's records, the epoch and the size of the ledger that it had last seen.
+    #[serde(default)]
+    pub head: Option<(u32, u64)>,
 }
 
 /// Whose a backup is.
@@ -62,6 +65,7 @@ impl Manifest {
             extent,
             contains,
             may_lack_records: false,
+            head: None,
         })
     }
 

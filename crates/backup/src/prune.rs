@@ -61,7 +61,7 @@ impl Pruning<'_> {
         if !is_replaced {
             refuse!(
                 "it may have records that all later ones lack. Read the running site's status, see \
-                 that no records are missing, and back it up again"
+                 that no records are missing, and back it up again; or else delete it yourself"
             );
         }
         if must_be_read {

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use tamsin_node::SiteConfig;
 use tamsin_protocol::{Holding, Pseudonym};
-use tamsin_site::backup::{confirmed_in, losses_in};
+use tamsin_site::backup::{confirmed_in, has_compared_since_removal, losses_in};
 use tamsin_store::{Folders, Secret, SystemDisk};
 
 use crate::error::{At, Result};
@@ -33,6 +33,10 @@ pub(crate) struct Shortfall {
     pub is_unsure: bool,
     /// Whether such a site has a segment that is sound in no folder.
     pub has_damage: bool,
+    /// Whether nothing has vouched for its disk yet, as after a reboot.
+    pub may_be_old: bool,
+    /// Whether it is a removed hospital that knows what it had confirmed.
+    pub is_final: bool,
 }
 
 /// Copies to the folder `to` every patient's records that are sound in `data/` or in the mirror. It uses
@@ -40,7 +44,9 @@ pub(crate) struct Shortfall {
 pub(crate) fn copy(site: &SiteConfig, [to, spare]: [&Path; 2], stop: Stop) -> Result<Shortfall> {
     let (own, log) = (site.folder.join(RECORDS), site.folder.join(WORKING_LOG));
     let mirror = site.mirror.as_ref().map(|it| it.join("records"));
-    let is_unsure = !tamsin_ledger::is_stamped_current(&log);
+    let is_final = has_compared_since_removal(site).at(&log)?;
+    let [is_unsure, may_be_old] =
+        [&log, &site.data_dir].map(|it| !is_final && !tamsin_ledger::is_stamped_current(it));
     let mut expected = Expected::read(log)?;
     let mut found = Found::new(site);
     let unread = live::copy_records(&own, to, stop)?;
@@ -64,6 +70,8 @@ pub(crate) fn copy(site: &SiteConfig, [to, spare]: [&Path; 2], stop: Stop) -> Re
         unnoticed: lacking.difference(&expected.losses()?).count(),
         is_known: !lacking.is_empty(),
         is_unsure,
+        may_be_old,
+        is_final,
         has_damage: is_unsure && found.is_sound.values().any(|is_sound| !is_sound),
     })
 }

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::SystemTime;
 
 use tamsin_node::{FORMER_SECRETS, Node, SiteConfig, TrailMarker};
+use tamsin_office::backup::FILES as TRAIL_FILES;
 
 use crate::error::{At, Error, Result, refuse};
 use crate::layout::{
@@ -86,6 +87,7 @@ pub fn back_up(
         is_site,
         flaws: Vec::new(),
         may_lack_records: false,
+        head: None,
         stop: Stop(options.is_interrupted),
         report: &mut report,
     };
@@ -196,6 +198,8 @@ struct Run<'a> {
     flaws: Vec<String>,
     /// See [`Manifest::may_lack_records`].
     may_lack_records: bool,
+    /// See [`Manifest::head`].
+    head: Option<(u32, u64)>,
     stop: Stop<'a>,
     report: &'a mut dyn FnMut(Progress),
 }
@@ -267,16 +271,25 @@ impl Run<'_> {
             }
         }
         let trail = trail.extent;
+        let log = self.folder.join(layout::WORKING_LOG);
+        let staged = files::files_under(&self.staged)?;
+        if !staged.iter().any(|name| name.ends_with(TRAIL_FILES[0]))
+            && tamsin_site::backup::head_in(&log).at(&log)?.is_some()
+        {
+            let flaw = "the audit trail's file is gone; if the site still runs, save the output of \
+                        `tamsin trail` before you restart it";
+            self.flaws.push(flaw.into());
+        }
         self.pack(Kind::Trail, Extent::of(&self.staged, trail.clone())?)?;
         let Some(shortfall) = shortfall else {
             return Ok(());
         };
-        self.weigh(&shortfall)?;
         std::fs::rename(&records, self.staged.join(RECORDS)).at(&records)?;
         live::copy_each(self.folder, &self.staged, WORKERS)?;
         for path in LINEAGES.into_iter().chain([WEBHOOK]) {
             live::copy_unless_gone(self.folder, &self.staged, path)?;
         }
+        self.weigh(&shortfall)?;
         self.pack(Kind::Data, Extent::of(&self.staged, trail)?)
     }
 
@@ -316,8 +329,32 @@ impl Run<'_> {
                 "the site says that records are missing, so this backup lacks them too",
             ));
         }
-        self.may_lack_records = is_missing || shortfall.is_unsure;
+        self.head = tamsin_site::backup::head_in(&log).at(&log)?;
+        self.may_lack_records = is_missing || shortfall.is_unsure || self.is_behind(shortfall)?;
         Ok(())
+    }
+
+    /// Whether an earlier backup shows that the disk has gone back, as to a snapshot, and the site has not
+    /// learned since what that cost. Nothing on such a disk need show it.
+    fn is_behind(&mut self, shortfall: &Shortfall) -> Result<bool> {
+        for backup in self.earlier.iter().filter(|it| it.kind == Kind::Data) {
+            let manifest = archive::manifest_of(&backup.path).ok().flatten();
+            let Some(earlier) = manifest.filter(|it| it.owner == self.owner) else {
+                continue;
+            };
+            let has_learned =
+                shortfall.is_final || (earlier.head < self.head && !shortfall.may_be_old);
+            if earlier.head > self.head
+                || !has_learned && !earlier.extent.is_within(&self.staged)?
+            {
+                (self.report)(Progress::Noticed(&format!(
+                    "the site's disk is behind {}, so this backup may lack records that that one has",
+                    backup.path.display()
+                )));
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// A backup of an emptied disk would only hide the last good one.
@@ -348,7 +385,7 @@ impl Run<'_> {
         let previous =
             previous.and_then(|it| Some((&*it.time, archive::manifest_of(&it.path).ok()??)));
         let mut manifest = Manifest::new(&self.owner, &self.staged, extent, previous)?;
-        manifest.may_lack_records = may_lack_records;
+        (manifest.may_lack_records, manifest.head) = (may_lack_records, self.head);
         let path = &self.backup(kind).path;
         archive::pack(&self.staged, &manifest, path, self.stop)?;
         let has_records = self.has_records(kind);

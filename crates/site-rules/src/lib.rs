@@ -751,6 +751,8 @@ impl Core {
             // and first saves that it will lack their records.
             self.holdings.forfeit(&strays, disk);
             self.losses_saved = false;
+            // That file, even if it is empty, tells a removed hospital's backups that it has compared.
+            self.memory.losses_may_have_ended |= self.is_removed();
             self.save_losses(disk);
             catch_up.to_erase.extend(strays);
             self.holdings.refuse(&erased);

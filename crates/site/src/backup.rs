@@ -7,15 +7,16 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use tamsin_files::{copy_around, if_present};
+use tamsin_node::SiteConfig;
 use tamsin_protocol::{Holding, Pseudonym};
 use tamsin_site_rules::Note;
 
 use crate::chunks::each_chunk;
 use crate::log_folders::KEPT_LOG_FILES;
-use crate::log_format::{COPIES, HEADS, NOTES, each_note_in, last_head_in};
+use crate::log_format::{COPIES, FOLDER, HEADS, LOSSES, NOTES, each_note_in, last_head_in};
 use crate::mending::Units;
 use crate::paired_file::SPARE;
-use crate::recovery_log::{place, read_losses};
+use crate::recovery_log::{place, read_losses, saved_governance};
 
 /// Copies the lasting files of the log in the folder `from` to the folder `to`, and mends each copy from
 /// the file's spare. The heads come first, since a head must never be newer than the notes beside it.
@@ -42,12 +43,21 @@ pub fn copy_log(from: &Path, to: &Path) -> io::Result<()> {
     Ok(())
 }
 
+/// The epoch and the size of the ledger, as the log in this folder last saw it.
+pub fn head_in(log: &Path) -> io::Result<Option<(u32, u64)>> {
+    let heads = if_present(fs::read(log.join(HEADS)))?.unwrap_or_default();
+    Ok(last_head_in(&heads)?.map(place))
+}
+
+/// Whether a removed hospital has set its disk against the ledger. No hub ever vouches for such a disk,
+/// but it takes no loads either.
+pub fn has_compared_since_removal(site: &SiteConfig) -> io::Result<bool> {
+    let is_removed = saved_governance(site).is_some_and(|it| it.membership().is_removed(site.id));
+    Ok(is_removed && tamsin_files::exists(&site.data_dir.join(FOLDER).join(LOSSES))?)
+}
+
 /// Whether the log in the folder `own` is shown to have all that the one in the folder `twin` has.
 pub fn has_all_of(own: &Path, twin: &Path) -> bool {
-    let head_in = |log: &Path| {
-        let heads = if_present(fs::read(log.join(HEADS)))?.unwrap_or_default();
-        io::Result::Ok(last_head_in(&heads)?.map(place))
-    };
     let is_start_of_own = |name| {
         let Some(twin) = if_present(File::open(twin.join(name)))? else {
             return Ok(());
