@@ -13,7 +13,7 @@ use tamsin_state::{STEP_ERASURES, State};
 
 use super::LeaderState;
 use super::bulk::Bulk;
-use crate::entry_builder::{DeferredReply, EntryBuilder, SHARE_BYTES, over_quota};
+use crate::entry_builder::{DeferredReply, EntryBuilder, SHARE_BYTES};
 use crate::quota::Purpose;
 use crate::session::Session;
 
@@ -348,10 +348,7 @@ impl LeaderState {
                     entry.is_all_given_back = self.left_out.has_all_back(entry.state);
                 }
                 bytes += call_bytes + answering_bytes(entry, session.incarnation.site, &call);
-                let reply = match entry.join_before(&mut self.quotas, session.incarnation, &call) {
-                    true => entry.call(&mut self.quotas, session.incarnation.site, id, call),
-                    false => DeferredReply::Reply(id, over_quota()),
-                };
+                let reply = entry.call(&mut self.quotas, session.incarnation.site, id, call);
                 for site in entry.trails_ahead.drain(..) {
                     self.evidence.note_trail_ahead(entry.state, site);
                 }
@@ -416,8 +413,21 @@ impl LeaderState {
             let Some(asked_at) = session.asked_at.take() else {
                 continue;
             };
-            if state.belongs(site) && entry.join(&mut self.quotas, session.incarnation) {
+            let has_joined = state.incarnations().contains(&session.incarnation);
+            if state.belongs(site)
+                && (has_joined
+                    || entry.add(
+                        &mut self.quotas,
+                        site,
+                        Event::Join(session.incarnation),
+                        Purpose::Upkeep,
+                    ))
+            {
                 expired.remove(&session.incarnation);
+                if !has_joined {
+                    let start = Event::Starts(vec![state.next_start(site)]);
+                    entry.events.push(start);
+                }
                 self.deferred.push((
                     session.link,
                     DeferredReply::Grant(session.incarnation, asked_at),
