@@ -170,8 +170,15 @@ fn labels_that_were_replaced_come_back_only_with_a_later_time_or_the_senders_wor
         Some(Outdated)
     );
     assert_eq!(whole(chart, &stay(Some(2)), at(NOW_MS + 1)), None);
-    assert_eq!(replace(chart, &stay(None), at(None)), None);
-    assert_eq!(chart.stay(STAY), stay(None));
+    assert_eq!(replace(chart, &stay(None), at(None)), Some(Blind));
+
+    let undated = &mut Chart::default();
+    for onset in [None, Some(2)] {
+        assert_eq!(whole(undated, &stay(onset), at(None)), None);
+    }
+    assert_eq!(whole(undated, &stay(None), at(None)), Some(Outdated));
+    assert_eq!(replace(undated, &stay(None), at(None)), None);
+    assert_eq!(undated.stay(STAY), stay(None));
 }
 
 /// A table or a whole stay, as its time, whether it is whole, and its rows.
