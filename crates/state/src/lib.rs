@@ -16,13 +16,15 @@ mod serving;
 
 use std::collections::BTreeSet;
 
+pub use across::erasures::further_holders::FurtherHolder;
 pub use across::recovery::keepers::{KEEPERS_MAX, is_quorum, meets_every_quorum, quorum_of};
 pub use across::serving::lost_leases::lease_witnesses;
 use erasures::late_holdings::Moment;
 pub use erasures::{Age, Erasure, ErasureKey, Erasures, Fence, OwedListing, STEP_ERASURES};
 use federation::Federation;
 pub use federation::member::Member;
-pub use identities::numbers::Reached;
+pub use identities::reach::Reached;
+pub use identities::rivals::Rivals;
 pub use identities::stated::Identities;
 use log::Log;
 use log::timeline::as_of;
@@ -97,6 +99,7 @@ impl State {
         let had_unsure_member = !self.unsure_members().is_empty();
         let named_drafts = self.names_drafts();
         let position_before = self.persons.last_position();
+        let shared_before = self.federation.shared_systems().len();
         // The root of all rosters is recomputed only when an event may have changed one.
         let mut rosters = self.log.header().map(|header| header.rosters);
         self.persons.set_aside.begin_entry();
@@ -116,6 +119,11 @@ impl State {
             self.apply_event(now, event);
             self.recovery.guards.note(log_index, event);
             self.note_unexplained(log_index, event);
+        }
+        if self.vocabulary() >= Vocabulary::FOURTH
+            && self.federation.shared_systems().len() != shared_before
+        {
+            self.reconsider_all();
         }
         self.find_ambiguous_draft_ids(log_index, &entry.events, named_drafts);
         self.settle_set_aside(log_index);
@@ -166,7 +174,7 @@ impl State {
             // The ledger's genesis overrules this hub's own settings.
             Event::Genesis(genesis) => *self = Self::new(genesis),
             Event::Lead { hub, .. } => self.recovery.note_leader(*hub),
-            Event::Vocabulary(vocabulary) => self.take_up(log_index, *vocabulary),
+            Event::Vocabulary(vocabulary) => self.take_up(now, *vocabulary),
             Event::LeaseSettled { changed_at } => self.settle_lease(*changed_at),
             Event::Describe { .. } | Event::Resign { .. } | Event::Unexplained { .. } => {}
             Event::UnexplainedNumbers { .. } | Event::Unsearched => {}
@@ -218,7 +226,7 @@ impl State {
                 self.note_listed_apart(identifiers);
                 self.erasures.resolve(log_index, identifiers);
                 self.find_late_holders(now, identifiers);
-                self.amend_those_not_found(now, identifiers);
+                self.amend_earlier(now, identifiers);
                 self.amend_stays(now, identifiers);
             }
             Event::Link(links) => {
@@ -337,7 +345,7 @@ impl State {
         }
     }
 
-    fn take_up(&mut self, log_index: LogIndex, vocabulary: Vocabulary) {
+    fn take_up(&mut self, now: Moment, vocabulary: Vocabulary) {
         if self.log.vocabulary() == Vocabulary::FIRST {
             self.find_reused_draft_ids();
         }
@@ -350,7 +358,10 @@ impl State {
         }
         self.erasures.has_holds = vocabulary >= Vocabulary::SECOND;
         if before < Vocabulary::THIRD && vocabulary >= Vocabulary::THIRD {
-            self.stop_inferring(log_index);
+            self.stop_inferring(now.log_index);
+        }
+        if before < Vocabulary::FOURTH && vocabulary >= Vocabulary::FOURTH {
+            self.give_back_drafts(now);
         }
     }
 

@@ -6,7 +6,9 @@
 //! noted [`Remark::Crossed`] for that very request.
 
 use itertools::Itertools;
-use tamsin_protocol::{Evidence, LinkState, PatientLink, Position, Pseudonym, Relation, Remark};
+use tamsin_protocol::{
+    Evidence, LinkState, PatientLink, Position, Pseudonym, Relation, Remark, Tag,
+};
 
 use super::links::{Carrier, Graph, ends};
 use super::pair::Pair;
@@ -27,6 +29,26 @@ impl Pair {
             .into_iter()
             .flat_map(|word| self.evidence().map(|said| Carrier::new(word.ends, said)));
         all.collect()
+    }
+
+    /// Takes each end that `is_shared` for an id that no hospital gives out.
+    pub(crate) fn disown(&mut self, is_shared: [bool; 2]) {
+        for (remark, _) in &mut self.remarks {
+            match remark {
+                Remark::Evidence(said) => {
+                    said.is_local &= !is_shared[usize::from(said.chart_is_lesser)]
+                }
+                Remark::Local(are_local) => {
+                    *are_local = [0, 1].map(|end| are_local[end] && !is_shared[end])
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Whether a hospital says that it has merged the two ends.
+    pub(crate) fn is_merged(&self) -> bool {
+        self.carriers().iter().any(|said| said.is(Relation::Merged))
     }
 
     /// Whether one end is a chart that surely has the other now.
@@ -86,6 +108,15 @@ impl Pair {
 }
 
 impl Graph<'_> {
+    /// The cases under which `number` is [known](Remark::Asked) to have been requested.
+    pub fn cases_of(&self, number: Pseudonym) -> Vec<Tag> {
+        let case = |remark| match remark {
+            Remark::Asked { case } => Some(case),
+            _ => None,
+        };
+        self.pair([number; 2]).remarks().filter_map(case).collect()
+    }
+
     /// What each hospital has said of `chart` and `number`, even if that was withdrawn since.
     pub fn said_of(&self, chart: Pseudonym, number: Pseudonym) -> Vec<Carrier> {
         carriers_on(&self.pair(ends(chart, number)), chart, number)
