@@ -10,4 +10,4 @@
 
 **The test** is `an_empty_file_stands_only_for_one_that_it_is_named_after` in `crates/fhir/tests/hospitals/downloads.rs`.
 
-**What it costs.** With a manifest that has no counts and no log, a download that died between making a file and writing its first line passes, since it leaves the same bytes.
+**What it costs.** With a manifest that has no counts and no log, a download in which some files arrived and another was left empty passes, since it leaves the same bytes.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use jiff::{SignedDuration, Timestamp};
 
 use crate::bulk::{ExportError, bad_line};
-use crate::inventory::{DELETIONS, Found, Listing, differences};
+use crate::inventory::{DELETIONS, Found, Listing, differences, may_be_unfetched};
 use crate::log::{Run, Verdict, begins_as_log, is_event, is_log, read_log};
 use crate::manifest::{Page, is_manifest};
 use crate::request::{Kind, Request};
@@ -22,6 +22,8 @@ use crate::version::Version;
 struct Answer {
     request: Request,
     files: Listing,
+    /// The files as a log has seen them all arrive. It may have counts that a manifest lacks.
+    logged: Option<Listing>,
     /// Each reason why the list of files, or their download, may not be whole.
     faults: Vec<String>,
 }
@@ -182,6 +184,7 @@ impl Download {
             Answer {
                 request: pages[0].request.clone(),
                 files: pages.iter().flat_map(|page| page.files.clone()).collect(),
+                logged: None,
                 faults: Vec::from_iter((!is_whole).then_some(fault)),
             }
         };
@@ -219,6 +222,7 @@ impl Download {
                 answers.push(Answer {
                     request: run.request.clone(),
                     files: run.files.clone(),
+                    logged: (verdict == Verdict::Whole).then(|| run.files.clone()),
                     faults: Vec::from_iter((verdict != Verdict::Whole).then_some(fault)),
                 });
                 continue;
@@ -227,6 +231,9 @@ impl Download {
                 answer.faults.push(fault);
             } else if run.total > Some(answer.files.len()) {
                 (answer.faults).push(format!("{log} tells of a further page, which is not there"));
+            }
+            if verdict == Verdict::Whole {
+                answer.logged = Some(run.files.clone());
             }
             // Only a log has the parameters of a POST.
             if answer.request.is_bare() && run.request.url.is_some() {
@@ -299,9 +306,28 @@ impl Download {
         if let Some(first) = answers.first() {
             let listings = Vec::from_iter(answers.iter().map(|it| &it.files));
             let can_list_deletions = self.pages.iter().all(|it| it.can_list_deletions);
-            let differences = differences(&listings, &self.found, can_list_deletions);
+            let logged = Vec::from_iter(
+                answers
+                    .iter()
+                    .map(|it| it.logged.as_ref().unwrap_or(&it.files)),
+            );
+            let unlogged = answers.iter().filter(|it| it.logged.is_none());
+            let mut found = differences(&listings, &self.found, can_list_deletions);
+            if found.is_empty() {
+                found = differences(&logged, &self.found, can_list_deletions);
+                found
+                    .iter_mut()
+                    .for_each(|it| it.insert_str(0, "has a log that "));
+            }
+            if found.is_empty()
+                && may_be_unfetched(&Vec::from_iter(unlogged.map(|it| &it.files)), &self.found)
+            {
+                let reason = "lists files of which nothing has arrived; if they are truly empty, give each \
+                              `\"count\": 0` there";
+                found.push(reason.into());
+            }
             let list = self.pages.first().map_or(&first.request, |it| &it.request);
-            gaps.extend((differences.iter()).map(|it| format!("{} {it}", list.file.display())));
+            gaps.extend((found.iter()).map(|it| format!("{} {it}", list.file.display())));
         }
         gaps.extend(self.subsetted().map(|path| {
             format!(

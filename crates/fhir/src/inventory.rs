@@ -35,6 +35,20 @@ fn is_output(kind: &str) -> bool {
     kind != DELETIONS && kind != OUTCOMES
 }
 
+fn stem(name: &str) -> &str {
+    let endings = [".gz", ".ndjson", ".jsonl"].into_iter();
+    endings.fold(name, |name, ending| name.trim_end_matches(ending))
+}
+
+/// Whether the `listings` have a needed file without a count, and all that was `found` is empty. A client
+/// that makes each file before it asks for it leaves that when the server cannot be reached.
+pub(crate) fn may_be_unfetched(listings: &[&Listing], found: &[Found]) -> bool {
+    let mut files = listings.iter().flat_map(|it| it.values());
+    found.iter().all(|file| file.tallies.is_empty())
+        && files
+            .any(|it| it.count.is_none() && it.is_needed() && it.kind.as_deref() != Some(OUTCOMES))
+}
+
 /// Some lines of one file.
 #[derive(Clone, Copy, Default)]
 struct Tally {
@@ -89,8 +103,7 @@ impl Found {
             .next()
             .and_then(|path| path.rsplit('/').next());
         self.tallies.is_empty()
-            && (remote
-                .is_some_and(|it| it.to_lowercase().split('.').next() == name.split('.').next())
+            && (remote.is_some_and(|it| stem(&it.to_lowercase()) == stem(name))
                 || match kind {
                     Some(DELETIONS) => with_folder.contains("delet") || name.contains("bundle"),
                     Some(OUTCOMES) => with_folder.contains("error") || name.contains("outcome"),
@@ -122,9 +135,9 @@ pub(crate) fn differences(
         };
         let listed = all().filter(|(_, file)| is_of_kind(file) && file.count != Some(0));
         let listed = Vec::from_iter(listed.map(|(url, file)| (url.as_str(), file.count)));
-        // Several requests may bring the same Patients, and a server may repeat its notices.
+        // Several requests may bring the same Patients, and a server may repeat its notices and its Locations.
         let copies_max = match kind {
-            Some(OUTCOMES) => usize::MAX,
+            Some(OUTCOMES | "Location") => usize::MAX,
             Some("Observation") | None => 1,
             Some(_) => listings
                 .iter()
@@ -162,7 +175,10 @@ fn compare(
             .entry(tally.first.unwrap_or(tally.sum))
             .or_default();
         *copies += 1;
-        if *copies <= copies_max && (is_new || copies_max > 1) {
+        // A server may also begin two files with one Patient or Encounter, which their counts can show.
+        let is_counted =
+            || kind != Some("Observation") && listed.iter().any(|it| it.1 == Some(tally.count));
+        if (*copies <= copies_max && (is_new || copies_max > 1)) || (is_new && is_counted()) {
             originals.push((file, tally.count, is_new));
         } else if is_new {
             strays.push(file);

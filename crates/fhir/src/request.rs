@@ -193,7 +193,9 @@ impl Request {
         let (mut searches, mut is_open) = (Vec::<String>::new(), false);
         for (name, value) in pairs(self.url.as_deref().unwrap_or_default()) {
             let (name, mut filter) = (decoded(name), decoded(value));
-            if name != "_typeFilter" {
+            // Some servers take searches under further names.
+            let is_search = |kind: Kind| decoded(&filter).starts_with(&format!("{}?", kind.name()));
+            if name != "_typeFilter" && !Kind::ALL.into_iter().any(is_search) {
                 // A filter that is quoted without its encoding runs on into the next parameters.
                 is_open &= !TIMES.contains(&name.as_str()) && !UNDERSTOOD.contains(&name.as_str());
                 if let Some(last) = searches.last_mut().filter(|_| is_open) {
@@ -244,14 +246,18 @@ impl Request {
 
     pub fn selection(&self, kind: Kind) -> Selection {
         let url = self.url.as_deref().unwrap_or_default();
-        let path = url.split('?').next().unwrap_or_default();
+        let path = decoded(
+            url.split('?')
+                .next()
+                .unwrap_or_default()
+                .trim_end_matches('/'),
+        );
         let group = path.rfind("Group/").map(|start| path[start..].to_owned());
         let unknown = self.unknown_parameters();
         let mut others =
             BTreeSet::from_iter(unknown.map(|(name, value)| format!("{name}={value}")));
         let mut patients = BTreeSet::from_iter(self.parameter("patient"));
-        let path = decoded(path);
-        match Vec::from_iter(path.trim_end_matches('/').rsplit('/').take(3))[..] {
+        match Vec::from_iter(path.rsplit('/').take(3))[..] {
             _ if group.is_some() || path.is_empty() => {}
             ["$export", id, "Patient"] => _ = patients.insert(format!("Patient/{id}")),
             ["$export", id, owner] if is_owner(owner) => _ = others.insert(format!("{owner}/{id}")),

@@ -195,6 +195,7 @@ fn an_empty_file_stands_only_for_one_that_it_is_named_after() {
         ("2.Observation.ndjson", true),
         ("4.ndjson", true),
         ("Condition.ndjson", false),
+        ("4.Condition.ndjson", false),
         ("log.ndjson", false),
     ] {
         let files = [
@@ -203,6 +204,90 @@ fn an_empty_file_stands_only_for_one_that_it_is_named_after() {
             ("manifest.json", manifest.clone()),
         ];
         assert_eq!(read(&files).unwrap().gaps.is_empty(), is_whole, "{name}");
+    }
+}
+
+/// The log of a whole download of these files, each a type and a count.
+fn log_of(request: &str, files: &[(&str, u64)]) -> Vec<u8> {
+    let event = |id, detail| json!({"eventId": id, "eventDetail": detail});
+    let listed = json!({"transactionTime": at(9.0), "outputFileCount": files.len()});
+    let mut events = vec![
+        event("kickoff", json!({"exportUrl": request})),
+        event("status_complete", listed),
+    ];
+    for (url, (kind, count)) in files.iter().enumerate() {
+        let file =
+            json!({"fileUrl": url.to_string(), "resourceType": kind, "resourceCount": count});
+        events.extend(["download_request", "download_complete"].map(|id| event(id, file.clone())));
+    }
+    ndjson(&events)
+}
+
+#[test]
+fn a_manifest_and_its_log_both_count_however_they_spell_the_request() {
+    let resources = [patient(), encounter(json!({})), pulse(0.5, 80.0)];
+    for request in ["Group/icu/$export", "Group/icu/%24export"] {
+        for (count, is_whole) in [(2, true), (20, false)] {
+            let manifest = json!({"transactionTime": at(9.0), "request": request});
+            let logged = [("Patient", 1), ("Encounter", 1), ("Observation", count)];
+            let files = [
+                ("o.ndjson", ndjson(&pulses())),
+                ("manifest.json", listing(manifest, &resources)),
+                ("log.ndjson", log_of("Group/icu/$export", &logged)),
+            ];
+            assert_eq!(
+                read(&files).unwrap().gaps.is_empty(),
+                is_whole,
+                "{request}, {count}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_download_of_which_nothing_arrived_needs_a_count_or_a_log() {
+    let full = [(
+        "full.ndjson",
+        ndjson(&[patient(), encounter(json!({})), pulse(0.5, 80.0)]),
+    )];
+    let request = format!("$export?_since={}", at(8.0));
+    for (count, has_log, is_whole) in [
+        (None, false, false),
+        (Some(0), false, true),
+        (None, true, true),
+    ] {
+        let output = json!([{"type": "Observation", "url": "0", "count": count}]);
+        let manifest = json!({"transactionTime": at(9.0), "request": request, "output": output});
+        let mut night = vec![
+            ("Observation.ndjson", Vec::new()),
+            ("manifest.json", ndjson(&[manifest])),
+        ];
+        night.extend(has_log.then(|| ("log.ndjson", log_of(&request, &[("Observation", 0)]))));
+        let gaps = read_files(&Mapping::default(), LABELS, &[&full, &night])
+            .unwrap()
+            .gaps;
+        assert_eq!(gaps.is_empty(), is_whole, "{gaps:?}");
+    }
+}
+
+#[test]
+fn two_listed_files_may_begin_with_the_same_location_or_patient() {
+    for kind in ["Location", "Patient"] {
+        let [shared, other] = ["a", "b"].map(|id| json!({"resourceType": kind, "id": id}));
+        let logged = [
+            ("Patient", 1),
+            ("Encounter", 1),
+            ("Observation", 2),
+            (kind, 1),
+            (kind, 2),
+        ];
+        let files = [
+            ("o.ndjson", ndjson(&pulses())),
+            ("first.ndjson", ndjson(std::slice::from_ref(&shared))),
+            ("second.ndjson", ndjson(&[shared, other])),
+            ("log.ndjson", log_of("$export", &logged)),
+        ];
+        assert_eq!(read(&files).unwrap().gaps, [""; 0]);
     }
 }
 

@@ -350,6 +350,7 @@ fn a_request_that_may_cut_through_a_stay_is_partial() {
             false,
         ),
         ("start=2026-03-10T03:00:00Z", false),
+        ("_typePostFetchFilterUrl=Observation%3Fdate%3Dge2026", false),
         ("_since=yesterday", false),
         ("_until=10.03.2026", false),
     ] {
