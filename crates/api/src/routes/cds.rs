@@ -56,7 +56,7 @@ pub struct Call {
     context: Context,
     #[serde(default, deserialize_with = "object_or_null")]
     #[schema(inline)]
-    prefetch: Prefetch,
+    prefetch: Option<Prefetch>,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -107,12 +107,14 @@ fn object<'de, D: Deserializer<'de>, T: Deserialize<'de>>(deserializer: D) -> Re
     deserializer.deserialize_map(Fields(PhantomData))
 }
 
-fn object_or_null<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Prefetch, D::Error> {
+fn object_or_null<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<Prefetch>, D::Error> {
     #[derive(Deserialize)]
     struct Given(#[serde(deserialize_with = "object")] Prefetch);
 
     let given = Option::<Given>::deserialize(deserializer)?;
-    Ok(given.map(|it| it.0).unwrap_or_default())
+    Ok(given.map(|it| it.0))
 }
 
 /// In CDS Hooks a null means "there is none", and an absent key "I did not look".
@@ -164,6 +166,7 @@ pub async fn sepsis_risk(
         context,
         prefetch,
     } = call;
+    let prefetch = prefetch.unwrap_or_default();
     let missing = Refusal::NotPrefetched(
         "send the prefetch `observations`; this service never calls a FHIR server",
     );
