@@ -114,7 +114,10 @@ def own_line(h: History) -> Iterator:
             asked = tries[site, line["reference"]]
             is_right = any(e["who"] == line["requested_by"] for e in asked)
             is_linked = line["id"] in approvals and line["approved_by"] and not any(h.id.get(p) == line["id"] for e in asked for p in e["patient_ids"])
-            if is_right and is_linked:  # What a link's draft erases goes under its patient's case, from the time of the approval.
+            if not line["requested_by"] and line["asked_at_site"] != site:  # Another hospital has erased a further id of this case's patient.
+                named = {p for e in asked for p in e["patient_ids"]}
+                is_right = any(h.patient.get(line["id"]) in h.kin.get(p, set()) - {p} for p in named)
+            elif is_right and is_linked:  # What a link's draft erases goes under its patient's case, from the time of the approval.
                 at = datetime.fromisoformat(line["accepted_at"]).timestamp() - export["clock"]
                 is_approved = any(e["who"] == line["approved_by"] and (line["kind"] == "addendum" or e["t0"] - 0.1 < at < (e["t1"] if e["status"] == 202 else export["t1"]) + 0.1)
                                   for e in approvals[line["id"]])

@@ -40,8 +40,9 @@ pub fn cause_of(app: &App, status: &ErasureStatus) -> Option<Request> {
 /// The reference under which this site took the patient's first request, if this erasure came later, as
 /// when another hospital has approved a draft that the request left.
 pub fn case_followed(app: &App, status: &ErasureStatus) -> Option<String> {
-    let mut requests = app.office.requests(status.follows?).into_iter();
-    requests.next()?.reference
+    // If this site took it, it had a case of its own, which the trail has lost.
+    let first = (status.follows).filter(|_| status.asker.site != app.site.config().id)?;
+    app.office.requests(first).into_iter().next()?.reference
 }
 
 /// Adds to the `statuses` of what approving the link's draft `id` asked for those of its other identifiers.

@@ -16,10 +16,10 @@ use tamsin_site::Error;
 use crate::admission::Pass;
 use crate::app::App;
 use crate::extract::Object;
-use crate::pools;
 use crate::problem::Result;
 use crate::reach::PERSONS_AT_ONCE;
 use crate::review::link_draft_id;
+use crate::{askers, pools};
 
 /// Fewer digits would match other people's erasures by chance.
 const ID_DIGITS_MIN: usize = 8;
@@ -238,7 +238,10 @@ async fn following(app: &App, case: &[ErasureStatus]) -> Result<Vec<ErasureStatu
         let others = others.filter(|&id| app.office.requests(id).is_empty());
         let statuses = app.site.lookup(others.collect()).await?;
         let ids = HashSet::<_>::from_iter(ids);
-        let follows = |status: &ErasureStatus| status.follows.is_some_and(|id| ids.contains(&id));
+        let follows = |status: &ErasureStatus| {
+            status.follows.is_some_and(|id| ids.contains(&id))
+                && askers::case_followed(app, status).is_some()
+        };
         following.extend(statuses.into_iter().flatten().filter(follows));
     }
     Ok(following)
