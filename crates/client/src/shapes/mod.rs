@@ -269,7 +269,7 @@ pub struct Receipts {
     pub reach: Option<ListReach>,
     /// For several patients: the id by which `GET /v1/erasure-lists/{id}` follows them as a whole.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub list: Option<String>,
+    pub list_id: Option<String>,
 }
 
 /// An erasure's progress.
