@@ -10,6 +10,6 @@
 
 **What else was weighed.** Syncing each checkpoint would slow every erasure, and would not help against rot. Comparing only the two labels misses a torn middle. Treating the file as missing would have taken the shard's member out of service until it was retrained, which can take days.
 
-**Cost.** A start reads and hashes all checkpoints once. A file that rots while the site runs still fails an audit until the next start.
+**Cost.** A start reads and hashes all checkpoints once. With 57 MB in about 1,000 cached files, the median of six starts went from 0.48 to 0.61 seconds of processor time, in a development build on a busy machine. From a cold disk it takes as long as reading them. A file that rots while the site runs still fails an audit until the next start.
 
 **Test.** `a_start_replaces_any_checkpoint_that_a_power_cut_has_torn` in `crates/unlearn/src/tests/damage.rs` tears each file of a chain in three ways, and demands the bytes of the sound disk.
