@@ -1,10 +1,10 @@
 //! Which of the requests that this site took has caused an erasure. The others only asked again.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use itertools::Itertools;
 use tamsin_client::shapes::{IDS_MAX, Request, Timestamp};
-use tamsin_office::Patients;
+use tamsin_office::{Patients, in_file_order};
 use tamsin_protocol::{Asker, ErasureStatus, LogIndex, Pseudonym, WaitingLink};
 
 use crate::app::App;
@@ -59,6 +59,25 @@ pub async fn with_the_rest_of_draft(
         statuses.extend(app.site.lookup(rest).await?.into_iter().flatten());
     }
     Ok(statuses)
+}
+
+/// Those of `ids` that this site has already acknowledged under this case, or to this sender if there is none.
+pub fn repeated(
+    app: &App,
+    who: &str,
+    reference: Option<&str>,
+    ids: &[Pseudonym],
+) -> HashSet<Pseudonym> {
+    let is_same = |earlier: &Request| {
+        let is_same_case = match reference {
+            Some(_) => earlier.reference.as_deref() == reference,
+            None => earlier.requested_by == who,
+        };
+        is_same_case && !app.office.is_noted_as_unconfirmed(earlier)
+    };
+    let ids = in_file_order(ids.iter().copied());
+    ids.filter(|&id| app.office.requests(id).iter().any(is_same))
+        .collect()
 }
 
 /// The erasures of all the identifiers of some erased persons.

@@ -3,12 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use jiff::{SignedDuration, Timestamp};
 use tamsin_records::{Provenance, Row, Stay};
 
-use crate::download::{Download, oldest_first};
+use crate::download::oldest_first;
 use crate::error::ChartError;
 use crate::identity::{Doubts, Fault, Identity, LeftOut, Located, identities};
 use crate::labels::{LabelledStay, Labels, LabelsFile, read_labels};
@@ -18,8 +17,9 @@ use crate::moment::Moment;
 use crate::naming::Naming;
 use crate::past::{Past, add_export, date_of_admission};
 use crate::reach::{Timeline, milliseconds};
+use crate::request::Kind;
 use crate::resources::Patient;
-use crate::series::Coverage;
+use crate::series::{Coverage, Relation};
 use crate::server::Server;
 use crate::skip::{Skip, Skipped};
 use crate::sorting::Sorting;
@@ -33,6 +33,8 @@ pub(crate) const MISFILED: &str = "the labels give this encounter to another pat
 const UNITS_SHOWN: usize = 20;
 /// Sepsis may begin on a ward weeks before intensive care, but a wrong year is further off than this.
 const ONSET_DISTANCE_MAX: SignedDuration = SignedDuration::from_hours(180 * 24);
+
+const FIRST_HOUR_MAX: u32 = 180 * 24;
 
 /// Why an export cannot be loaded. The text names a file and a line, never a patient or a value.
 #[derive(Debug, thiserror::Error)]
@@ -120,23 +122,42 @@ pub fn read_export_as_of(
     let mut pasts = vec![Past::default(); labels.stays.len()];
     let mut newest = (Vec::new(), LeftOut::default());
     let (mut gaps, mut begins_with_increment) = (Vec::new(), false);
-    let (mut coverage, mut are_subsets) = (Coverage::default(), Vec::new());
+    let (mut are_subsets, mut first_is_full) = (Vec::new(), false);
+    let mut coverages = [
+        Kind::Observation,
+        Kind::Encounter,
+        Kind::Patient,
+        Kind::Location,
+    ]
+    .map(Coverage::new);
     let assumed = assumed_ms.and_then(|time_ms| Timestamp::from_millisecond(time_ms as i64).ok());
     let mut timeline = Timeline::new(assumed);
-    for (number, files) in oldest_first(exports)?.into_iter().enumerate() {
-        let mut download = Download::default();
-        for path in files {
-            let shared: Arc<Path> = path.as_path().into();
-            let parse = |text: &str, line| {
-                let version = Version::new(&shared, line, number, text);
-                Line::parse(text, version, mapping, &labels)
-            };
-            download.read(path, parse, |line, text| server.take(line?, text))?;
-        }
+    for (number, mut download) in oldest_first(exports)?.into_iter().enumerate() {
+        let parse = |text: &str, version| Line::parse(text, version, mapping, &labels);
+        download.read(number, parse, |line, text| server.take(line?, text))?;
+        server.horizons.push(download.horizon());
         gaps.extend(download.gaps());
         server.date_retractions(download.as_of());
-        for request in download.requests_for_results() {
-            coverage.extend(number, &request);
+        let repeated = std::mem::take(&mut server.repeated);
+        let continues_a_stay = || {
+            let new = server
+                .observations
+                .iter()
+                .filter(|it| it.version.export == number);
+            (new.filter_map(|it| it.stay())).any(|stay| pasts[stay].last_hour().is_some())
+        };
+        let relation = match repeated.is_empty() {
+            false => Relation::Overlaps,
+            true if continues_a_stay() => Relation::ContinuesAStay,
+            true => Relation::Unknown,
+        };
+        for coverage in &mut coverages {
+            for request in download.requests_for(coverage.kind) {
+                coverage.extend(number, &request, relation);
+            }
+        }
+        let [coverage, ..] = &coverages;
+        if coverage.has(number) {
             for (&stay, admission) in &server.admissions {
                 if admission.version.export == number {
                     pasts[stay].note_export(number);
@@ -144,13 +165,26 @@ pub fn read_export_as_of(
             }
         }
         begins_with_increment |= coverage.lacks_beginning();
-        timeline.push(download.requests());
+        first_is_full |= number == 0
+            && download
+                .requests()
+                .iter()
+                .any(|it| it.seems_full() && !it.is_bare());
+        let has = |kind: Kind| download.has(kind.name());
+        timeline.push(
+            download.requests(),
+            has,
+            repeated.iter().any(|&it| it != Kind::Observation),
+        );
         are_subsets.push(download.subsetted().is_some());
         newest = identities(&server.patients, naming);
         let sorting = Sorting::new(&server, &labels, judge(&server, &newest.0, naming));
         add_export(number, &server, &labels, &sorting, &mut pasts);
     }
-    gaps.extend(coverage.holes());
+    gaps.extend(BTreeSet::from_iter(
+        coverages.iter().flat_map(Coverage::holes),
+    ));
+    let [coverage, ..] = coverages;
 
     if let Some((version, reason)) = server.first_modified() {
         return Err(bad_line(&version.path, version.line, reason));
@@ -163,7 +197,8 @@ pub fn read_export_as_of(
     }
     // After a full export, a deletion of what no export has is of something that never reached a site.
     let mut deletions = server.unseen_deletions.values();
-    let lacks_full_export = coverage.lacks_beginning() || deletions.any(|&export| export == 0);
+    let lacks_full_export =
+        coverage.lacks_beginning() || (!first_is_full && deletions.any(|&export| export == 0));
     let mut export = Export {
         stays: Vec::new(),
         provenance: Vec::new(),
@@ -198,9 +233,24 @@ pub fn read_export_as_of(
     check_observations(&server, &sorting, &mut export)?;
     let (mut headless, mut unconfirmed) = (Vec::new(), Vec::new());
     let (mut cut, mut outlived) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+    let mut overlapping = sorting.overlapping();
     for (index, (stay, past)) in labels.stays.iter().zip(pasts).enumerate() {
         if let Some(period) = &sorting.periods[index] {
-            let (beginning, hours) = (past.beginning(period.start), past.last_hour());
+            if let Some(other) = overlapping[index].iter().find_map(|id| labels.index_of(id)) {
+                let reason = format!(
+                    "this Encounter and that of line {} cover the same hours, and one is a part of \
+                     the other, so their results would be stored twice; label only the stay in \
+                     intensive care",
+                    labels.stays[other].line
+                );
+                return Err(bad_line(labels_file, stay.line, reason));
+            } else if past.first_hour() > Some(FIRST_HOUR_MAX) && !begins_with_increment {
+                let reason = "this stay's first result is over 180 days after its start, so \
+                              period.start may be a placeholder or a slip; mend the export, or take \
+                              this line out";
+                return Err(bad_line(labels_file, stay.line, reason));
+            }
+            let (beginning, hours) = (past.beginning(period.start, &timeline), past.last_hour());
             if beginning.is_some_and(|beginning| coverage.lacks_beginning_of(&beginning)) {
                 cut.push(stay.line);
             }
@@ -233,7 +283,8 @@ pub fn read_export_as_of(
             .last_date()
             .filter(|_| sorting.periods[index].is_none());
         let as_of = past.as_of(&coverage, &timeline);
-        let (mut rows, provenance) = past.finish(stay.onset, &timeline);
+        let (mut rows, mut provenance) = past.finish(stay.onset, &timeline);
+        provenance.overlapping = std::mem::take(&mut overlapping[index]);
         if rows.is_empty() {
             rows.push(Row {
                 label: Some(false),
@@ -255,8 +306,8 @@ pub fn read_export_as_of(
     export
         .gaps
         .extend(gap_in_stays(labels_file, &headless, reason));
-    let reason = "began before the _since of a new Group, and no earlier export has them; name that \
-                  Group's full export too";
+    let reason = "began before the _since of a new Group, or before their patients joined the Group, \
+                  and no earlier export has them; name a full export of that Group too";
     export.gaps.extend(gap_in_stays(labels_file, &cut, reason));
     for (number, lines) in outlived {
         let reason = format!(
@@ -369,10 +420,7 @@ fn check_observations<'a>(
         if version.is_withdrawn || is_stay_withdrawn {
             continue;
         }
-        let nearest = sorting
-            .place(observed)
-            .map(|(_, placement)| placement)
-            .min();
+        let nearest = sorting.place(observed);
         match nearest {
             Some(Placement::Within) => {}
             Some(Placement::OtherEncounter) => count(Skip::OtherEncounter, readings.measurements()),
@@ -381,6 +429,7 @@ fn check_observations<'a>(
             }
             Some(Placement::Before) => count(Skip::BeforeAdmission, readings.measurements()),
             Some(Placement::After) => count(Skip::AfterStay, readings.measurements()),
+            Some(Placement::Postdated) => count(Skip::Postdated, readings.measurements()),
             Some(Placement::LongBefore) | None => {
                 count(Skip::UnlabelledObservation, 1);
                 continue;
@@ -452,8 +501,8 @@ fn check_stay(
         return Err(lacks("Encounter"));
     }
     let start = period.start.ok_or(
-        "this Encounter's period.start is missing, or does not give the day; mend the export, or \
-         take this line out",
+        "this Encounter's period.start is missing, is a placeholder, or does not give the day; mend \
+         the export, or take this line out",
     )?;
     let after_stay = |onset: Moment| match period.end {
         Some(end) => Some(onset.since(end)),
@@ -470,12 +519,11 @@ fn check_stay(
     }
     let located = server.patients.get(stay.patient.expose());
     let patient = located.map(|located| &located.patient);
-    let is_unreadable = |it: &Patient| it.birth_date.is_some() && it.born().is_none();
-    let gender = patient.and_then(|patient| patient.gender.as_deref());
+    let is_unreadable = |it: &Patient| it.birth_date.is_some() && it.age_on(start.day).is_none();
     let doubts = [
         (patient.is_some_and(is_unreadable), Skip::BirthDate),
         (
-            !matches!(gender, None | Some("male" | "female" | "other" | "unknown")),
+            patient.is_some_and(Patient::has_unreadable_gender),
             Skip::Gender,
         ),
         (start.instant.is_none(), Skip::TimeOfAdmission),

@@ -311,10 +311,11 @@ impl Call {
             | Self::Query(
                 Query::Holders(pseudonyms)
                 | Query::FormerHolders(pseudonyms)
+                | Query::Namesakes(pseudonyms)
                 | Query::Unclaimed(pseudonyms),
             ) => pseudonyms.len(),
             Self::CheckTrail(lines) => lines.iter().map(|line| line.deeds.len().max(1)).sum(),
-            Self::Query(Query::Withdrawn(pairs)) => 2 * pairs.len(),
+            Self::Query(Query::Withdrawn(pairs) | Query::Grounds(pairs)) => 2 * pairs.len(),
             Self::Link(change) => change.links(),
             Self::Confirm(seals) | Self::RestoreSeals(seals) => seals.len(),
             Self::NoteUnwritten(pseudonyms) => pseudonyms.len(),
@@ -497,9 +498,6 @@ pub enum ToSite {
     /// In place of a welcome: the ledger is halted, and no member's operator has consented to its
     /// recovery.
     AwaitingConsent,
-    /// The [`Self::Version`] that follows is clean of further erasures. So much is left of the
-    /// [handover](crate::handover) of the oldest.
-    Handover { left_ms: Millis },
     /// For the rest of the session, the site is to [shelve](ToHub::Shelve) its covers.
     UseShelves,
     /// Answers [`ToHub::Collect`] with as many as the hub has.

@@ -13,7 +13,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Evidence, Position, Pseudonym, SiteId};
+use crate::{Evidence, Position, Pseudonym, SiteId, Tag};
 
 /// A [`Remark`], and the pair that it is on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,8 +97,12 @@ pub enum Remark {
     Enrolled,
     /// A hospital has enrolled this end, and the other is erased. The pair is a draft even if a ledger that has
     /// lost entries lacks that hospital's roster. Such a ledger may lack the erasure too, and then erase this
-    /// end, so the remark must say which it is. This is of the third vocabulary.
+    /// end, so the remark must say which it is. This is of the third vocabulary. The fourth also notes it on the
+    /// drafts that it finds, so that none is lost for want of records.
     EnrolledEnd { is_lesser: bool },
+    /// On the pair of a number with itself: it was requested under this [case](crate::Occasion::case), and a chart with it was
+    /// left. This is of the fourth vocabulary.
+    Asked { case: Tag },
 }
 
 impl Remark {

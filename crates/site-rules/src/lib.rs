@@ -7,16 +7,17 @@
 
 mod checking;
 mod collecting;
+mod comparing;
 mod core;
 mod exchange;
 mod expected;
 mod expected_roster;
-mod handovers;
 mod holdings;
 mod interface;
 mod leaving;
 mod memory;
 mod recovery;
+mod replacement;
 mod reports;
 mod reprieves;
 mod requests;
@@ -39,6 +40,7 @@ use tamsin_protocol::{
     Unexplained, Welcome,
 };
 
+pub use self::comparing::may_find_given_up_rows;
 use self::core::Core;
 use self::exchange::Exchange;
 use self::expected::Standing;
@@ -46,7 +48,8 @@ use self::expected_roster::{Agenda, ExpectedRoster};
 use self::holdings::Holdings;
 use self::interface::Verdict;
 pub use self::interface::{
-    ClientRequest, Disk, Leaving, Outcome, Output, Recalled, Settings, TrailScope, Trouble,
+    ClientRequest, Disk, Handover, Leaving, Outcome, Output, Recalled, Settings, TrailScope,
+    Trouble,
 };
 pub use self::memory::{Memory, Note, Unwritten};
 use self::recovery::{History, Recovery};
@@ -105,6 +108,7 @@ impl Site {
             unenrolling: Default::default(),
             losses_saved: true,
             comparisons: 0,
+            replacement: Default::default(),
             serving: Serving::default(),
             exchange: Exchange::default(),
             versions: Versions::default(),
@@ -124,6 +128,7 @@ impl Site {
             first_batch_to_offer: 0,
             returned_stays: Default::default(),
             records_missing: false,
+            handover: Handover::default(),
             hubs_voting: 0,
             quotas_used_up: Vec::new(),
             trouble: None,
@@ -248,6 +253,15 @@ impl Site {
             (Link::Greeted, ToSite::RosterPart(listings)) => {
                 self.expected_roster.receive(listings);
                 return self.core.send(ToHub::RosterPartReceived);
+            }
+            (Link::Greeted, ToSite::Receipts(receipts)) => {
+                return self.expected_roster.receipts.extend(receipts);
+            }
+            (Link::Greeted, ToSite::Welcome(welcome))
+                if self.core.learns_of_replacement(&welcome) =>
+            {
+                self.core.outputs.push(Output::StartAgain);
+                Err(None)
             }
             (Link::Greeted, ToSite::Welcome(welcome)) => {
                 let expected = std::mem::take(&mut self.expected_roster);
@@ -385,8 +399,7 @@ impl Site {
         self.core.holdings.confirmed_of_stays(stays)
     }
 
-    /// Answers [`Output::Compare`] with what the disk now holds of those patients. After a failure
-    /// that is nothing, and the next session or load tries again.
+    /// Answers [`Output::Compare`] with what the disk now holds of those patients.
     pub fn compared(&mut self, holdings: &[(Pseudonym, Holding)]) {
         let core = &mut self.core;
         core.comparisons -= 1;
@@ -397,6 +410,7 @@ impl Site {
             let seals = core.holdings.confirm(holdings);
             session.confirm(core, &seals);
         }
+        self.offer_again_if_compared();
     }
 
     /// No prediction can answer from the version installed at `log_index` any more.
@@ -579,6 +593,11 @@ impl Site {
         self.core.lease_ms()
     }
 
+    /// Says what the members in service are worth to the erasures that come from now on.
+    pub fn set_handover(&mut self, handover: Handover) {
+        self.core.handover = handover;
+    }
+
     /// How many hubs were voting, as last heard.
     pub fn hubs_voting(&self) -> u32 {
         self.core.hubs_voting
@@ -642,7 +661,7 @@ impl Core {
     fn begin(
         &mut self,
         mut welcome: Welcome,
-        expected: ExpectedRoster,
+        mut expected: ExpectedRoster,
         disk: &dyn Disk,
     ) -> Verdict<Link> {
         let (mut on_disk, rivals) = (disk.holdings(), disk.rivals());
@@ -660,11 +679,15 @@ impl Core {
             remembered,
         } = changes.unwrap_or_else(|| expected.everyone(self, &welcome, &known));
         welcome.roster = listings;
+        let receipts = std::mem::take(&mut expected.receipts);
         drop(expected);
         let has_head = self.memory.head.is_some();
         self.quotas_used_up.clone_from(&welcome.quotas_used_up);
         self.review_unwritten(&welcome, &known);
         let history = History::open(self, &welcome, &known)?;
+        if !receipts.is_empty() {
+            self.save_receipts(receipts);
+        }
         // A removed hospital takes a recovered history up only once it has vouched, which needs these notes.
         let was_just_refused = self.strays_refused_in.take() == Some(welcome.head.head.epoch);
         let is_same_history = history.is_consistent() || self.is_removed() && was_just_refused;

@@ -1,5 +1,7 @@
-//! A clean stop, which gives up the lease so that no erasure waits for it.
+//! A clean stop, which gives up the lease so that no erasure waits for it, and a fresh start.
 
+use std::os::unix::process::CommandExt;
+use std::process::Command;
 use std::time::Duration;
 
 use tamsin_site_rules::Leaving;
@@ -40,4 +42,25 @@ impl Site {
         }
         Ok(())
     }
+}
+
+/// Replaces this process with a new one of the same command line. To the site's files that is a crash.
+pub(crate) fn start_again() -> ! {
+    tracing::error!(
+        "another process has run as this site, so this one starts again and checks its disk; if the other \
+         still runs, stop one of them for good"
+    );
+    // The second is for a program whose file has been replaced, as by an upgrade that is yet to begin.
+    for program in std::env::current_exe()
+        .into_iter()
+        .chain(["/proc/self/exe".into()])
+    {
+        let mut line = std::env::args_os();
+        let error = Command::new(program)
+            .arg0(line.next().unwrap_or_default())
+            .args(line)
+            .exec();
+        tracing::warn!(%error, "cannot start again");
+    }
+    std::process::exit(1)
 }
