@@ -6,6 +6,7 @@ from collections.abc import Callable
 import pytest
 from browsing import downloaded, fact, press, region, review, rows_of, search, shoot, sign_in, token_of
 from federation import Federation, eventually
+from federation import tamsin as run
 from playwright.sync_api import Page, expect
 from test_misleading_lists import NAME, PATIENTS, client, load, review_registry, trouble
 
@@ -120,6 +121,20 @@ def test_each_identifier_of_an_approved_draft_has_a_line(net: Federation, ann: P
     expect(ann.get_by_role("row", name="The case reference")).to_have_count(4)
     lines = [line for line in rows_of(downloaded(ann, "Export")) if line["id"] in ids]
     assert sorted((line["id"], line["reference"]) for line in lines) == sorted((id, "DSR-7") for id in ids)
+
+
+def test_a_review_says_that_a_chart_without_a_date_of_birth_will_wait_in_a_draft(federation: Make, page: Page) -> None:
+    net = federation(2, "--ids", "local").start()
+    run("systems", "declare", net.folder / "site-1", "national")
+    for site, patient, traits in ("site-1", "A-1000234", {"birth_date": "1950-03-04"}), ("site-2", "C-7700123", {}):
+        load(net, site, [patient])
+        net.persist(site, "/v1/charts", json={"charts": [{"id": patient, "numbers": ["national|9434765919"], **traits}]})
+    sign_in(page, net, token_of(net, "ann"))
+    review(page, ["A-1000234"])
+    expect(region(page, "Some charts will wait in a draft").get_by_role("row", name="A-1000234")).to_contain_text("1 chart")
+    shoot(page, "review-would-wait")
+    press(page, "button", "Erase 1 patient")
+    expect(page.get_by_text("Out of use, but a linked id waits in a draft")).to_be_visible()
 
 
 def test_a_patient_who_was_erased_directly_waits_in_no_list_or_batch(net: Federation, ann: Page) -> None:

@@ -125,6 +125,7 @@ function review(page, { patients, unknown_sites, needs_approval, reach }) {
       ({ patient, other }) => [...rowAndId(patient), ...linkedCells(other)]),
     section("A linked identifier waits in a draft", patients.filter((patient) => patient.drafts), ["Row", "Patient", "Draft"],
       (patient) => [...rowAndId(patient), patient.drafts.map(draftLink)]),
+    wouldWait(patients.filter((patient) => patient.would_wait)),
     confirmation(page, patients, needs_approval),
     section("Will be found", linkedFirst, ["Row", "Patient", "Whose number", "Held at", "Records here under this id"], (patient) => [
       count(patient.line), [h("code", patient.patient_id), " ", linked(patient)], owner(patient), plural(patient.hospitals, "hospital"),
@@ -135,6 +136,11 @@ function review(page, { patients, unknown_sites, needs_approval, reach }) {
     h("div.actions", receiptsButton(repeated))),
     placements(found.filter((patient) => patient.placements.length)));
 }
+
+const wouldWait = (patients) => patients.length > 0 && callout("warn", "Some charts will wait in a draft",
+  h("p", "They may be these patients', but nothing proves it, so they are not erased now. They leave the model, and the request " +
+    "may stay open until somebody has decided them under Drafts."),
+  paged(patients, ["Row", "Patient", "Will wait"], (patient) => [...rowAndId(patient), plural(patient.would_wait, "chart")]).element);
 
 /** The tables show a page at a time, so this says at a glance whose numbers the whole list was taken for. */
 function owners({ notes }, patients) {
