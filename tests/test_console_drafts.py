@@ -125,16 +125,18 @@ def test_drafts_that_several_hospitals_approve_in_turn_go_under_the_patients_own
     assert shown == [(None, "site-1"), (None, "site-1"), ("DSR-7", asker)]
 
 
-def test_late_charts_that_their_sender_erases_go_under_their_patients_requests(start: Start) -> None:
+def test_late_charts_that_are_approved_go_under_their_patients_requests(start: Start) -> None:
     net = start()
     for asker, number in ("ann", "N-1"), ("bob", "N-2"):
         client(net, asker).erase([number], reference=f"case of {asker}")
     charts = [{"id": chart, "numbers": [number]} for chart, number in (("anna", "N-1"), ("bert", "N-2"))]
     headers = {"Authorization": f"Bearer {token_of(net, 'index', 'admin')}"}
     net.persist("site-1", "/v1/charts", json={"charts": charts}, headers=headers)
+    officer = client(net, "carl")
+    officer.approve_drafts(officer.drafts(review=True))
     found = net.persist("site-1", "/v1/erasures/find", json={"patient_ids": ["anna", "bert"]})["erasures"]
     shown = [(each["reference"], each["requested_by"], each["approved_by"]) for each in found]
-    assert shown == [("case of ann", "ann", "index"), ("case of bob", "bob", "index")]
+    assert shown == [("case of ann", "ann", "carl"), ("case of bob", "bob", "carl")]
 
 
 def test_a_search_tells_a_waiting_stay_from_its_patient_and_finds_the_stays_of_linked_ids(

@@ -228,6 +228,22 @@ def test_an_erasure_whose_certificate_the_trail_shows_cannot_be_dismissed(
     assert erasure_of(net, "nobody")["id"] == erasure
 
 
+def test_a_certificate_of_another_hospitals_erasure_makes_no_request_of_this_one(
+    federation: Callable[..., Federation], tmp_path: Path
+) -> None:
+    net = federation(2, "--lease", "2s").start()
+    net.load("site-2", ["patient"])
+    back_up(net, tmp_path)
+    (erasure,) = net.erase("site-2", ["patient"], "complete")
+    net.persist("site-1", f"/v1/erasures/{erasure}/certificate")
+    eventually(lambda: noted(net, "certificate_issued"))
+    keep_trails(net, without_logs(put_back(net, tmp_path)))
+    await_halt(net.start())
+    assert recover(net).returncode == 3
+    assert not lost(net)
+    assert any(erasure in line["erasures"] for line in net.persist("site-2", "/v1/recovery/lost")["lost"])
+
+
 def test_a_dismissed_withdrawal_halts_nobody_at_the_next_restore(
     federation: Callable[..., Federation], tmp_path: Path
 ) -> None:

@@ -23,4 +23,6 @@ We considered leaving complete erasures out, as the finder had. But the manual p
 **The format.** The binary encoding knows fields only by their order, so format 7 always has the entry that dates the purge, and a flag says whether that ended a wait.
 At first only certificates with further holders got the new format. But a verifier could then not tell an old certificate of format 6, which may hide a holder, from a new one that hides none, and every audit of either would have had to retrain all shards. So format 6 is no longer issued.
 
+**A wrong guess.** We took a signature that is later than the purge for a late holder. Losing the ledger of a real federation showed a holder that had been in time, and had only signed again. After a loss the certificate now says that the order is not known.
+
 **What the hub's word still covers.** Which other requests concern the person, and who held their identifiers. Each of those requests has a certificate of its own, which proves the latter from the rosters.

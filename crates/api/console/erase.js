@@ -188,7 +188,7 @@ function confirmation(page, patients, needsApproval) {
       if (error.problem?.draft) return sent(page, error.problem.list, (next) => followDraft(next, patients, error.problem.draft, error.problem.list));
       throw error;
     }
-    sent(page, reply.id ?? reply.list_id, (next) => follow(next, patients, reply.id));
+    sent(page, reply.id ?? reply.listId, (next) => follow(next, patients, reply.id));
   });
   const what = plural(patients.length, "patient");
   return h("section.card.confirm",

@@ -2,7 +2,7 @@
 // for the command line.
 
 import { callout, count, h, paged, plural } from "./dom.js";
-import { ask } from "./site.js";
+import { ask, request } from "./site.js";
 
 /** The most that the site takes at once. A list is never sent in parts, since each part would be a draft of its own. */
 const PATIENTS_MAX = 50_000;
@@ -80,7 +80,8 @@ const choice = (column) =>
 
 export async function send(path, list, more = {}) {
   if (list.length > PATIENTS_MAX) throw new Error(`a list may have ${count(PATIENTS_MAX)} patients at most; split this one`);
-  return ask(path, { patient_ids: list.map((patient) => patient.patient_id), ...more });
+  const response = await request(path, { patient_ids: list.map((patient) => patient.patient_id), ...more });
+  return { listId: response.headers.get("Location")?.split("/").pop(), ...(await response.json()) };
 }
 
 /** What erasing `list` would find across the network. Each patient keeps its id and line. It refuses a `reference` that erasing would. */
@@ -95,4 +96,4 @@ export const owner = ({ hospital, system }) => hospital ?? (system === "shared" 
 /** The site numbers the stays of a list, and the console's forms have only one. */
 export const withoutRow = (error) => new Error(error.message.replace(/^row 1: /, ""));
 
-export const previewStay = (request) => ask("/v1/erasures/stays/preview", request).catch((error) => Promise.reject(withoutRow(error)));
+export const previewStay = (body) => ask("/v1/erasures/stays/preview", body).catch((error) => Promise.reject(withoutRow(error)));

@@ -150,8 +150,14 @@ impl DeedReader {
             ids.iter().map(erasure).collect_vec()
         };
         match event.action {
-            Action::PatientsErased | Action::RequestRecovered | Action::CertificateIssued => {
+            Action::PatientsErased | Action::RequestRecovered => {
                 Some((true, erasures(&event.pseudonyms, true)))
+            }
+            // Any hospital can issue a certificate, and a deed that is done again becomes this one's request.
+            Action::CertificateIssued => {
+                let mut own = event.pseudonyms.clone();
+                own.retain(|&id| !office.requests(id).is_empty());
+                (!own.is_empty()).then(|| (true, erasures(&own, true)))
             }
             Action::LinkedIdentifiersErased => Some((true, erasures(&event.pseudonyms, false))),
             Action::ErasureRequested | Action::DraftApproved if heeds_unanswered => {

@@ -267,9 +267,6 @@ pub struct Receipts {
     /// With `with_reach`: how many of the list were held, and each hospital's share.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reach: Option<ListReach>,
-    /// For several patients: the id by which `GET /v1/erasure-lists/{id}` follows them as a whole.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub list_id: Option<String>,
 }
 
 /// An erasure's progress.

@@ -163,7 +163,8 @@ impl Evidence {
 
 impl FurtherSummary {
     /// What the verdict and the printed page say of it, beside an erasure that was purged at `own_purge`.
-    pub(super) fn sentence(&self, own_purge: &str) -> String {
+    /// If the ledger `has_lost_entries`, a late signature may only repeat one that was in time.
+    pub(super) fn sentence(&self, own_purge: &str, has_lost_entries: bool) -> String {
         let Self { site, erasure, .. } = self;
         let held = match self.is_linked {
             true => format!("{site} held the patient under a further identifier"),
@@ -172,6 +173,10 @@ impl FurtherSummary {
         let deleted = match self.purged_at.as_deref() {
             None => "This certificate has no proof that those records are deleted.".into(),
             Some(time) if time <= own_purge => format!("It had deleted those records by {time}."),
+            Some(time) if has_lost_entries => format!(
+                "It had deleted those records by {time}. The ledger has lost entries, so whether that \
+                 was before this erasure's purge is not known."
+            ),
             Some(time) => format!(
                 "It had deleted those records only by {time}, which is after this erasure's purge."
             ),

@@ -135,5 +135,10 @@ fn a_new_certificate_puts_right_a_purge_that_an_earlier_release_dated_too_early(
         assert_eq!(roles(&evidence)[1], (SITES[1], Role::LinkedErasure, true));
         let verdict = judge(evidence).unwrap().verdict;
         assert!(verdict.contains("after this erasure's purge"), "{verdict}");
+
+        story.write([Event::Halt { epoch: 1 }, Event::Resume]);
+        let evidence = story.evidence(FIRST, &story.roster_snapshot(&SITES));
+        let verdict = judge(evidence).unwrap().verdict;
+        assert!(verdict.contains("purge is not known"), "{verdict}");
     }
 }

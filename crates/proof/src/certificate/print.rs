@@ -46,7 +46,7 @@ impl Signed<Certificate> {
             (further.purged_at.as_ref()).is_none_or(|time| *time > summary.purged_at)
         };
         let has_late = !summary.addenda.is_empty() || summary.further_holders.iter().any(is_late);
-        let of_whom = has_late.then_some(", but for the later records named above");
+        let of_whom = has_late.then_some(", apart from the further records named above");
         let page = html! {
             (DOCTYPE)
             html lang="en" {

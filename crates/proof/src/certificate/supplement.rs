@@ -96,7 +96,8 @@ impl Certificate {
             ),
         };
         let further = self.summary.further_holders.iter();
-        let further = further.map(|further| further.sentence(&self.summary.purged_at));
+        let has_lost_entries = self.evidence.head.head.epoch > 0;
+        let further = further.map(|it| it.sentence(&self.summary.purged_at, has_lost_entries));
         let more = self
             .evidence
             .may_omit_holdings()
