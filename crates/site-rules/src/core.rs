@@ -16,7 +16,6 @@ use super::exchange::Exchange;
 use super::holdings::Holdings;
 use super::interface::{ClientRequest, Disk, Outcome, Output, Settings, Trouble, Verdict};
 use super::memory::{Memory, Note};
-use super::replacement::Replacement;
 use super::serving::Serving;
 use super::trail_check::TrailCheck;
 use super::versions::Versions;
@@ -30,6 +29,15 @@ const DEPOSITS_WAIT_MS: Millis = 600_000;
 
 /// Client requests beyond this many are turned away.
 const REQUESTS_MAX: usize = 4_096;
+
+/// What shows that another process has run as this site.
+#[derive(Default)]
+pub(super) struct Replacement {
+    /// The run that had joined last, by the last welcome.
+    pub(super) last_seen: Option<u64>,
+    /// Until this process has had a lease, an earlier one's joining may still be on its way into the ledger.
+    pub(super) has_joined: bool,
+}
 
 /// What outlives a session.
 pub(super) struct Core {

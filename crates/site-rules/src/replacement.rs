@@ -9,14 +9,6 @@ use tamsin_protocol::Welcome;
 use super::core::Core;
 use super::recovery::extends;
 
-#[derive(Default)]
-pub(super) struct Replacement {
-    /// The run that had joined last, by the last welcome.
-    last_seen: Option<u64>,
-    /// Until this process has had a lease, an earlier one's joining may still be on its way into the ledger.
-    pub(super) has_joined: bool,
-}
-
 impl Core {
     /// Whether another process has joined since the last welcome. A ledger that has lost entries may name an
     /// earlier one, so only a ledger that extends this site's head counts.

@@ -8,8 +8,8 @@ use tamsin_unlearn::Engine;
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::task::JoinHandle;
 
-use crate::driver::SiteDisk;
 use crate::input::Input;
+use crate::site_disk::SiteDisk;
 
 /// How long a disk that has failed is left alone.
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_secs(5);

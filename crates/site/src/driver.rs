@@ -14,7 +14,7 @@ use tamsin_protocol::{
     Budget, CallId, Digest, Holding, Layout, Millis, ModelSpec, Page, Pseudonym, Seal,
     SignedConfiguration, SignedHead, ToHub, TrainingPlan, TrainingPlans, Turn, Unexplained,
 };
-use tamsin_site_rules::{Disk, Output, Site, TrailScope, Trouble, may_find_given_up_rows};
+use tamsin_site_rules::{Output, Site, TrailScope, Trouble, may_find_given_up_rows};
 use tamsin_unlearn::{Engine, Report};
 use tamsin_worker::Custody;
 use tokio::sync::{mpsc, oneshot};
@@ -29,6 +29,7 @@ use crate::log_writer::{self, LogTask};
 use crate::recovery_log::{self, RecoveryLog};
 use crate::served_log::{self, Lineage};
 use crate::serving::{Installed, Installer, Serving};
+use crate::site_disk::SiteDisk;
 use crate::systems::Systems;
 use crate::view::View;
 use crate::withheld::Withheld;
@@ -36,25 +37,6 @@ use crate::withheld::Withheld;
 /// The rules hear of the passing of time at least this often.
 const TICK: Duration = Duration::from_millis(50);
 const BATCH_INPUTS: usize = 1_024;
-
-/// What the rules read from the disk.
-pub(crate) struct SiteDisk {
-    pub(crate) engine: Arc<Engine>,
-}
-
-impl Disk for SiteDisk {
-    fn holdings(&self) -> Vec<(Pseudonym, Holding)> {
-        self.engine.holdings()
-    }
-
-    fn holding(&self, pseudonym: Pseudonym) -> Option<Holding> {
-        self.engine.holding(pseudonym)
-    }
-
-    fn rivals(&self) -> Vec<(Pseudonym, Holding)> {
-        self.engine.rivals()
-    }
-}
 
 pub(crate) struct Driver {
     rules: Site,

@@ -4,8 +4,8 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 
-use crate::copy_log::{ALIGNMENT_BYTES, frame_at};
 use crate::log_format::{COPIES, HEADS, NOTE_BYTES, NOTES, SLOT_BYTES};
+use crate::log_frame::{ALIGNMENT_BYTES, frame_at};
 use crate::log_record::is_intact;
 
 /// So many records are compared at a time.

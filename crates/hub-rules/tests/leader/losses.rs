@@ -207,6 +207,7 @@ fn a_site_offers_nothing_while_it_cannot_compare_records_that_may_have_been_writ
             reprieved: Vec::new(),
             report: None,
             is_withheld: false,
+            percent_unlearned: 0,
         };
         site.contributed(1, contribution.into());
         site.advance(0, &WithThePatient);

@@ -7,11 +7,11 @@ use tamsin_protocol::{
 };
 use tamsin_state::{Fence, State};
 
-use super::holders::{FURTHER_HOLDERS_MAX, Further, FurtherHolder};
+use super::holders::FURTHER_HOLDERS_MAX;
 use super::{
-    Attested, CleanSlot, Clearing, EarlyPurge, ErasureRequest, Evidence, Holder, Included,
-    LateHolder, Person, Place, RosterExcerpt, SignedRemainder, Subject, Supplement, Times, Word,
-    plain_outcome,
+    Attested, CleanSlot, Clearing, EarlyPurge, ErasureRequest, Evidence, Further, FurtherHolder,
+    Holder, Included, LateHolder, Person, Place, RosterExcerpt, SignedRemainder, Subject,
+    Supplement, Times, Word, plain_outcome,
 };
 use crate::archive::{Archive, Opened, Stub, Unprovable};
 

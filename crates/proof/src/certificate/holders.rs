@@ -6,32 +6,11 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use tamsin_protocol::{Pseudonym, SiteId};
 
-use super::{Evidence, Holder, LateHolder};
+use super::{Evidence, FurtherHolder, Holder, LateHolder};
 use crate::explanation::timestamp;
 
 /// A certificate names this many [`FurtherHolder`]s at most. Only a placeholder for a number has more.
 pub(super) const FURTHER_HOLDERS_MAX: usize = 64;
-
-/// What other requests have erased of the same person. The hub signs all of it together with the
-/// [remainder](super::SignedRemainder), so the issuer can neither change it nor leave it out.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Further {
-    pub(super) holders: Vec<FurtherHolder>,
-    /// Whether there are more than [`FURTHER_HOLDERS_MAX`].
-    pub(super) has_more: bool,
-    /// Whether [`Evidence::end_of_wait`] ended a wait, or merely dates the purge.
-    pub(super) purge_waited: bool,
-}
-
-/// See [`tamsin_state::FurtherHolder`].
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct FurtherHolder {
-    pub(super) site: SiteId,
-    pub(super) identifier: Pseudonym,
-    pub(super) is_linked: bool,
-    /// Absent if the hospital has not finished, or the ledger has lost its signature.
-    pub(super) proof: Option<LateHolder>,
-}
 
 /// In a certificate's summary, a holder of an identifier that another request erases.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -25,7 +25,6 @@ use std::collections::{BTreeMap, BTreeSet};
 pub use addendum::AddendumSummary;
 use ed25519_dalek::{Signature, Signer as _, SigningKey, VerifyingKey};
 pub(crate) use gather::ErasureEntries;
-use holders::Further;
 pub use holders::{FurtherSummary, Holding, Role};
 pub use print::PRINT_STYLE;
 use serde::{Deserialize, Deserializer, Serialize};
@@ -555,6 +554,27 @@ struct Times {
     fenced_ms: u64,
     purged_ms: u64,
     completed_ms: u64,
+}
+
+/// What other requests have erased of the same person. The hub signs all of it together with the
+/// [remainder](SignedRemainder), so the issuer can neither change it nor leave it out.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Further {
+    holders: Vec<FurtherHolder>,
+    /// Whether there are more than `holders::FURTHER_HOLDERS_MAX`.
+    has_more: bool,
+    /// Whether [`Evidence::end_of_wait`] ended a wait, or merely dates the purge.
+    purge_waited: bool,
+}
+
+/// See [`tamsin_state::FurtherHolder`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct FurtherHolder {
+    site: SiteId,
+    identifier: Pseudonym,
+    is_linked: bool,
+    /// Absent if the hospital has not finished, or the ledger has lost its signature.
+    proof: Option<LateHolder>,
 }
 
 /// What one hospital did about one identifier of an addendum, or of another request.
