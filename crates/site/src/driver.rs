@@ -15,7 +15,7 @@ use tamsin_protocol::{
     SignedConfiguration, SignedHead, ToHub, TrainingPlan, TrainingPlans, Turn, Unexplained,
 };
 use tamsin_site_rules::{Output, Site, TrailScope, Trouble, may_find_given_up_rows};
-use tamsin_unlearn::{Engine, Report};
+use tamsin_unlearn::Report;
 use tamsin_worker::Custody;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::{JoinHandle, JoinSet};
