@@ -21,7 +21,7 @@ Accuracy is in points of AUROC. Each figure is of the commit and the machine tha
 | [How is a patient unlearned?](decisions/a-learner-that-subtracts.md) | By subtraction from a least-squares model whose sums are integers. | Replaying shards of networks, or of Newton steps. | It scored 84.05, against 83.4 for pooled logistic regression. A storm of 5,000 took [0.58 s, against 5.4 s](measurements/benchmarks-of-earlier-releases.md#one-machine-01-against-baseline) by replay. | Yes, as the base. Tuned LightGBM later led it by 0.7. |
 | [What does a hospital share?](decisions/members-in-place-of-sums.md) | Its own solved weights, with noise, in 795 bytes. Hubs [relay them unread](decisions/sealing-and-relaying.md). | Sums of 440 kB that a hub adds up, as in 0.1.0; or masked sums. | A hub picked the erased stay out of 100 every time from the sums, and 12 times in 1,000 now. Among 40 hospitals it loses 0.42 to pooling, and masked sums lose 1.29. | Yes, but it does not hide an erasure from a hospital that watches every version, and a storm's bytes grow with the square of the hospitals. |
 | [How does a slow learner get through a storm?](decisions/a-base-that-always-serves.md) | Its members are served over the subtracted base, and a tainted one is dropped. | Serving each shard's last clean checkpoint, with no base. | Without a base, AUROC fell from 80 to 71 in a storm. Over one, dropping lost at most 0.02 to the clean checkpoint, and needs no new bytes. | Yes. |
-| [When must a site refuse to predict?](decisions/what-members-are-worth.md) | While the missing members are measured to be worth over a point. | Whenever a tenth of them are missing. | Members add under 0.1 on real records, and about 11 on a planted pattern, so no count fits both. | Yes. Small hospitals overrate their members, and a storm with strong trees [had 29 to 42% of its predictions refused](measurements/what-lists-and-trees-gain.md), so [a quick replay is now handed over](decisions/a-quick-replay-is-handed-over.md). |
+| [When must a site refuse to predict?](decisions/no-estimate-allows-an-answer.md) | While it lacks members whose weight can matter. Until then, a tainted member is [handed over](decisions/one-handover.md). | While the missing members are [measured to be worth over a point](decisions/what-members-are-worth.md). | A score missed a gain of many points, since the base that a site serves is mostly the other hospitals'. | Yes. Models from before 0.2.0 still go by their scores. |
 | [Who orders erasures, versions and leases?](decisions/one-leader-three-writes.md) | One leading hub, with one batched write in flight, and three writes for an erasure. | Every hub writes, or each request has its own key in etcd. | A storm of 5,000 would be 40 transactions, with no single order to sign. This was weighed on paper. | Yes. The leader's thread and bandwidth are [the limit at 400 hospitals](measurements/four-hundred-hospitals.md). |
 | [How long may a cut-off site serve?](decisions/how-long-a-lease.md) | For a lease of 27 s, which a site that stops gives up. | The 5 s of the first releases. | A cut of 20 s refused no prediction, against 990. Giving the lease up took a restart's cost from 27.3 s to 0.8 s. | Yes. Every fence waits that long for a silent site, so [one that does not keep up](decisions/a-site-that-does-not-keep-up.md) now gets less. |
 | [What survives the loss of every hub?](decisions/keepers.md) | Up to seven hospitals keep encrypted copies, and four must save each before it is reported. | Every hospital keeps a copy, and all must be heard after a reboot. | One hospital of eight down stopped all predictions under the rival. In a storm, the leader sent 17.5 MB, against 61.3. | Yes. We wanted less recovery code, and got 2,080 lines for 1,440. |
@@ -41,6 +41,17 @@ A figure is of the commit named beside it, and [the benchmarks](../docs/benchmar
 
 [The outside tests of 0718e156](reviews/outside-tests-of-0718e156.md) has what each pass found, what is open, and every check.
 
+- [A backup proves itself](decisions/a-backup-proves-itself.md)
+- [A download must be proved whole](decisions/a-download-is-proved-whole.md)
+- [When is a list that matches somebody still trouble?](decisions/a-list-that-matches-in-part.md)
+- [A restored site assumes a loss](decisions/a-restored-site-assumes-a-loss.md)
+- [A silent hospital is no pass](decisions/a-silent-hospital-is-no-pass.md)
+- [What became of the work that had not landed?](decisions/features-that-were-taken-out.md)
+- [How does a site know that its encounter ids are unique, if nobody has said so?](decisions/ids-that-seem-unique.md)
+- [Members that saw little sepsis](decisions/members-that-saw-little-sepsis.md)
+- [One account of an erasure's holders](decisions/one-account-of-holders.md)
+- [Only proof crosses a number](decisions/only-proof-crosses-a-number.md)
+- [How do 3,200 tests pass every time?](decisions/tests-that-fail-by-chance.md)
 
 ### Work for 0.2.0
 

@@ -6,6 +6,9 @@ There is one page for each bug: how it showed, its cause, the fix and its test, 
 
 These are among the [known issues](../../README.md#known-issues) and the [limits](../../docs/limits.md). Most are fixed in part, and their pages say what remains.
 
+- [The export gives a lost request the case of its repeat](export_gives_a_lost_request_the_case_of_its_repeat.md)
+- [A site that wrote on another machine says that it stored nothing](site_that_wrote_on_another_machine_says_not_found.md)
+- [A successor drops the right copy of a stay](successor_drops_the_right_copy_of_a_stay.md)
 - [A hub that is cut off keeps leasing after it was restored elsewhere](cut_off_hub_keeps_leasing_after_its_restore_elsewhere.md)
 - [A list of widely linked patients stops every hospital](list_of_widely_linked_patients_stops_every_hospital.md)
 - [A holder that comes back stops every hospital](returning_holder_stops_every_hospital.md)
@@ -33,7 +36,6 @@ These are among the [known issues](../../README.md#known-issues) and the [limits
 - [Every welcome lists all of a site's erased stays](../reviews/attack-on-stays-and-registries.md#what-is-left)
 - [Which limits have no fix, and why?](../reviews/limits-without-a-fix.md)
 - [Does every open bug have a test that shows it?](../reviews/showing-the-open-bugs.md)
-- [A switch to shared members that another hospital lacks stops predictions](switch_to_shared_members_that_another_hospital_lacks_stops_predictions.md)
 
 ## Lists of faults
 
@@ -43,6 +45,149 @@ These are among the [known issues](../../README.md#known-issues) and the [limits
 
 ## Fixed
 
+- [The advice was wrong in a halt, and at a removed site](advice_is_wrong_in_a_halt_and_at_a_removed_site.md)
+- [The approver was not told that a list matches nobody](approver_is_not_told_that_a_list_matches_nobody.md)
+- [The audit of a late holder retrained the wrong shard](audit_of_a_late_holder_retrains_the_wrong_shard.md)
+- [An audit's report was never synced](audit_report_is_never_synced.md)
+- [An auditor could not reach the limit on age](auditor_cannot_reach_the_limit_on_age.md)
+- [A backup copied a rotten trail in silence](backup_copies_a_rotten_trail_in_silence.md)
+- [One rotten bit in the trail's log hid every later line](backup_drops_the_lines_behind_a_rotten_frame_of_the_trails_log.md)
+- [A backup lacked the records that only the mirror had](backup_lacks_the_records_that_only_the_mirror_has.md)
+- [A backup without any trail exited with 0](backup_without_any_trail_exits_with_0.md)
+- [A cancelled row of an index hid a carrier from his own erasure](cancelled_index_row_hides_a_carrier_from_his_own_erasure.md)
+- [Cancelling one batch left the other on offer](cancelling_a_batch_leaves_the_other_on_offer.md)
+- [A card dropped a sex in silence](card_drops_a_sex_that_it_cannot_read_in_silence.md)
+- [A case reference kept a short id](case_reference_keeps_a_short_id.md)
+- [A certificate denied the holder that its erasure had waited for](certificate_denies_the_holder_that_it_waited_for.md)
+- [A certificate's line took the place of another hospital's request](certificate_line_takes_the_place_of_the_request_after_a_restore.md)
+- [A chart that a fast clock had dated kept its correction out](chart_dated_by_a_fast_clock_bars_its_correction_and_erases_a_stranger.md)
+- [A chart with only a year of birth joined two who differ](chart_with_only_a_year_joins_two_who_differ.md)
+- [A departure whose erasure was complete read "Erasure requested"](completed_departure_reads_as_requested.md)
+- [The console forgot a running list when the page was reloaded](console_forgets_a_running_list_on_reload.md)
+- [The console took an unchecked list that matches nobody](console_takes_an_unchecked_list_that_matches_nobody.md)
+- [A corrected index left its wrong match in force, in silence](corrected_index_leaves_its_wrong_match_in_force_in_silence.md)
+- [A corrected number kept a stranger's stay out](corrected_number_keeps_a_strangers_stay_out.md)
+- [A correction to no result left the wrong value](correction_to_no_result_leaves_the_wrong_value.md)
+- [A count at the end of a list erased a stranger](count_at_the_end_of_a_list_erases_a_stranger.md)
+- [`--dismiss` dropped an erasure whose certificate the trail showed](dismiss_drops_an_erasure_whose_certificate_the_trail_shows.md)
+- [A dismissed line halted everybody at the next restore](dismissed_line_halts_everybody_at_the_next_restore.md)
+- [A doubled file hid a missing one](doubled_file_hides_a_missing_one.md)
+- [A draft that another hospital approved lacked its case](draft_approved_elsewhere_lacks_its_case.md)
+- [A draft did not say why it waited](draft_does_not_say_why_it_waits.md)
+- [A draft of three identifiers had one line](draft_of_three_identifiers_has_one_line.md)
+- [A stay that an earlier release erased was called complete, though the old site still has it](earlier_erased_stay_remains_at_the_predecessor.md)
+- [Release 0718e156 ran on an upgraded folder](earlier_release_runs_on_an_upgraded_folder.md)
+- [An export with an empty file was refused as partial](empty_file_of_a_whole_export_is_called_missing.md)
+- [Rows without a measurement changed the members](empty_hours_change_the_members.md)
+- [An empty shard passed for a member under a reprieve](empty_shard_passes_for_a_member_under_a_reprieve.md)
+- [An erased patient was said to wait in a draft](erased_patient_is_said_to_wait_in_a_draft.md)
+- [An erased patient's chart contradicted nobody, and a stranger was erased](erased_patients_chart_contradicts_nobody_and_a_stranger_is_erased.md)
+- [An erased stay remained under its admission](erased_stay_remains_under_its_admission.md)
+- [An erased stay returned under the merged id of its patient](erased_stay_returns_under_the_merged_id_of_a_patient_of_two_hospitals.md)
+- [An erasure completed while a merged chart waited in a draft](erasure_completes_while_a_merged_chart_waits_in_a_draft.md)
+- [An erasure completed with no draft for a number that the chart had lost](erasure_completes_with_no_draft_for_a_number_that_the_chart_has_lost.md)
+- [An export ordered by patient passed without one of its files](export_by_patient_that_lacks_a_file_passes.md)
+- [The log of a failed night hid the gap that it left](failed_nights_log_hides_the_gap_in_a_series.md)
+- [A failed sync was merely repeated](failed_sync_is_merely_repeated.md)
+- [Failures passed for "done" or for "nothing there"](failures_pass_for_done_or_absent.md)
+- [A feed's older link erased a stranger once his number was corrected](feeds_older_link_erases_a_stranger_whose_number_was_corrected.md)
+- [Fetching a certificate took a cleared stranger out of the model again](fetching_a_certificate_takes_a_cleared_stranger_out_of_the_model_again.md)
+- [Filters that cut through stays passed](filter_that_cuts_through_stays_passes.md)
+- [The first day of 1970 joined two strangers](first_day_of_1970_joins_two_strangers.md)
+- [A unit without a start was taken for time before intensive care](first_icu_without_a_start_is_taken_for_time_before_icu.md)
+- [The first proof of a download had six faults](first_proof_of_a_download_has_six_faults.md)
+- [A forgotten constraint let lactate lower the risk](forgotten_constraint_lets_lactate_lower_the_risk.md)
+- [A forked Python client got another patient's risk](forked_python_client_gets_another_patients_risk.md)
+- [A full export that listed a deletion asked for the full export](full_export_with_a_deletion_asks_for_the_full_export.md)
+- [A half-restored hub started with an empty ledger](half_restored_hub_starts_with_an_empty_ledger.md)
+- [A holder that a draft brought in after the purge got no addendum](holder_between_purge_and_completion_gets_no_addendum.md)
+- [An honest site failed its audit after a power loss](honest_site_fails_its_audit_after_a_power_loss.md)
+- [A hospital that did not contribute shared its score](hospital_that_does_not_contribute_shares_its_score.md)
+- [An ID token that was not valid yet opened a session](id_token_that_is_not_yet_valid_signs_in.md)
+- [An index's link made a number erase a second chart at one hospital](index_link_makes_a_number_erase_a_second_chart_at_one_hospital.md)
+- [A file of inputs had the linked chart of a patient in a draft](inputs_file_has_the_linked_chart_of_a_drafted_patient.md)
+- [An interrupted backup left records outside any tar file](interrupted_backup_leaves_records_outside_any_tar.md)
+- [`--keep` deleted the good backup of a site whose disk had gone back](keep_deletes_the_good_backup_of_a_site_that_went_back.md)
+- [`--keep` never deleted the backups of a removed hospital that had been restored](keep_never_deletes_a_restored_removed_hospitals_backups.md)
+- [`--keep` never deleted an earlier release's backups of records](keep_never_deletes_the_last_releases_backups_of_records.md)
+- [A large frame with UUIDs took two rows under one key](large_frame_with_uuids_takes_two_rows_under_one_key.md)
+- [The last hospital with a sign answered seven points worse during one erasure](last_finder_answers_worse_during_one_erasure.md)
+- [A link that came after an erasure did not count against a carrier](late_link_does_not_count_against_a_carrier.md)
+- [A late link to a number left its carriers in no draft](late_link_to_a_number_leaves_its_carriers_in_the_model.md)
+- [A stay that a later full export lacked was stored](later_full_export_that_lacks_a_whole_stay_passes.md)
+- [A list that erased 40 patients said that it erases nobody](list_that_erases_says_it_matches_nobody.md)
+- [A download that failed before its last page passed for whole](log_of_a_download_that_lacks_a_page_passes.md)
+- [A long list got 202 before its line had a second copy](long_list_gets_202_before_its_line_has_a_second_copy.md)
+- [A site that had lost its disk answered without its members](lost_disk_answers_without_its_members.md)
+- [Members with almost no vote covered for the one that carried it](members_with_almost_no_vote_cover_for_the_one_that_carries_it.md)
+- [A missing increment by POST went unnoticed](missing_increment_by_post_is_not_noticed.md)
+- [A missing night of Patients and Encounters went unnoticed](missing_increment_of_encounters_is_not_noticed.md)
+- [Edited code could train under the old fingerprint](module_on_sys_path_is_not_pinned.md)
+- [A stay that moved with new values outlived its erasure](moved_stay_with_new_values_outlives_its_erasure.md)
+- [Naming the known patients left no line in the trail](naming_the_known_patients_leaves_no_line.md)
+- [A national number under its URI erased a contradicting stranger](national_number_under_its_uri_erases_a_contradicting_stranger.md)
+- [A newcomer was killed before it had heard that its disk was whole](newcomer_is_killed_before_it_hears_that_it_is_whole.md)
+- [A nightly load erased a stranger who was waiting in a draft](nightly_load_erases_a_stranger_who_waits_in_a_draft.md)
+- [The older version of a Location beat the newer](older_version_of_a_location_beats_the_newer.md)
+- [One bad block in each copy cost the whole trail](one_bad_block_in_each_copy_costs_the_whole_trail.md)
+- [One hospital without septic labels silenced another's alerts](one_hospital_without_septic_labels_silences_the_others.md)
+- [One old match hid a registry's misspelt ids](one_old_match_hides_a_registrys_misspelt_ids.md)
+- [One patient's export stood in for everybody's night](one_patients_export_stands_in_for_everybodys_night.md)
+- [One hospital's score raised the weight everywhere](one_score_raises_the_weight_everywhere.md)
+- [One site took the files of all](one_site_takes_the_files_named_after_another.md)
+- [Large hospitals' scores vouched for a small one's trees](other_hospitals_vouch_for_a_small_ones_trees.md)
+- [Pages in folders lost their download's log](pages_in_folders_lose_their_downloads_log.md)
+- [A patient who joined a Group late lost his first hours](patient_who_joins_a_group_late_loses_his_first_hours.md)
+- [A site that was paused during an erasure answered without its own trees](paused_site_answers_without_its_own_trees.md)
+- [A paused site confirmed a load that the ledger never noted](paused_site_confirms_a_load_that_the_ledger_never_notes.md)
+- [A period in a Parquet file was read as hours since 1970](period_in_a_parquet_file_is_read_as_hours_since_1970.md)
+- [A placeholder gave a stay its hours and its age](placeholder_start_gives_a_stay_its_hours_and_age.md)
+- [`tamsin predict` did not say which hospital had answered](predict_for_a_federations_folder_takes_any_hospitals_model.md)
+- [A prediction took the rows of two patients](prediction_takes_the_rows_of_two_patients.md)
+- [A prefetch that was cut at our own count got no warning](prefetch_that_is_cut_at_its_count_gets_no_warning.md)
+- [A preview said "not found" for a patient with a duplicate chart](preview_says_not_found_for_a_patient_with_a_duplicate_chart.md)
+- [`predict` raised for a database's rows, and sent a masked value as zero](python_predict_raises_for_a_databases_rows.md)
+- [`predict` slept through its patience, and never tried again](python_predict_waits_a_second_and_never_retries.md)
+- [A rebooted site counted as the holder of a patient whom it never stored](rebooted_site_counts_as_holder_of_nothing.md)
+- [A recovery dropped a draft from before the upgrade](recovery_drops_a_draft_from_before_the_upgrade.md)
+- [A recovery listed a feed's withdrawal that was never lost](recovery_lists_a_feeds_withdrawal_that_was_never_lost.md)
+- [A recovery opened a cancelled draft again](recovery_opens_a_cancelled_draft_again.md)
+- [A repeat that needed an approval reopened a cancelled draft](repeat_under_the_same_case_reopens_a_cancelled_draft.md)
+- [Requests were lost although a full mirror had their line](request_is_lost_though_a_full_mirror_has_its_line.md)
+- [A restarted site without records said that it was ready for a candidate](restarted_empty_site_says_it_is_ready_for_a_candidate.md)
+- [A restore brought back the standby of an erased patient](restore_brings_back_a_standby_of_an_erased_patient.md)
+- [A restore of every node revived a lifted limit on age](restore_of_every_node_revives_a_lifted_limit_and_erases_stays.md)
+- [A restore passed over the only backup with records](restore_passes_over_the_only_backup_with_records.md)
+- [A restore took a hub's empty ledger over its good backup](restore_takes_a_hubs_empty_ledger_over_its_good_backup.md)
+- [A load stored a result from the future](result_dated_in_the_future_is_stored_by_a_load.md)
+- [A returning holder destroyed records for a request that nobody had saved](returning_holder_destroys_records_for_a_request_that_nobody_saved.md)
+- [The console's review was silent on a chart that would wait in a draft](review_is_silent_on_a_chart_that_will_wait.md)
+- [A rotten file overwrote its sound spare](rotten_file_overwrites_its_sound_spare.md)
+- [A score outlived its erased patients](score_of_erased_patients_stays_for_good.md)
+- [A score over the hospital's own base hid fifteen points](score_over_the_own_base_hides_what_members_are_worth.md)
+- [A search for an erased stay's id said that none was requested](search_denies_an_erased_stay.md)
+- [A last slash stored every stay a second time, in silence](second_copy_of_an_exported_stay_is_not_reported.md)
+- [A second request in a log hid the failure of the first](second_request_in_a_log_hides_the_failure_of_the_first.md)
+- [A second restore with a damaged backup stopped the site](second_restore_with_a_damaged_backup_stops_the_site.md)
+- [The shipped unit made a backup refuse linked data](shipped_unit_makes_backup_and_restore_refuse_linked_data.md)
+- [Nobody could sign in, over fields that the site does not use](sign_in_fails_over_fields_that_the_site_does_not_use.md)
+- [A copy of a site's folder without its data brought back an erased patient's standby](snapshot_or_emptied_copy_brings_back_an_erased_patients_standby.md)
+- [A file of an earlier download was loaded as new](stale_file_of_an_earlier_download_is_loaded_as_new.md)
+- [A cleared stranger was erased once the patient's chart was emptied](stranger_whose_draft_was_cancelled_is_erased_once_the_patients_chart_is_emptied.md)
+- [A table stored an id with a spreadsheet's apostrophe](table_stores_an_id_with_a_spreadsheets_apostrophe.md)
+- [Trees lost most alerts where sepsis is rare](trees_lose_alerts_where_sepsis_is_rare.md)
+- [Trees that added nothing stopped predictions](trees_that_add_nothing_stop_predictions.md)
+- [Trees that had seen no sepsis silenced every alert](trees_that_saw_no_sepsis_silence_every_alert.md)
+- [A replacement without a time overwrote dated records](undated_replacement_overwrites_dated_records.md)
+- [A series without manifests was refused after the upgrade](undated_series_is_refused_after_the_upgrade.md)
+- [The upgrade took a chart out of its draft and completed the erasure](upgrade_takes_a_chart_out_of_its_draft_and_completes_the_erasure.md)
+- [A venous gas was read as an arterial one](venous_gas_is_read_as_arterial.md)
+- [`verify` passed a certificate that may lack a holder](verify_passes_a_certificate_that_may_lack_a_holder.md)
+- [Hours in a ward's bed counted as intensive care](wards_bed_counts_as_intensive_care.md)
+- [One kind of notice delayed or silenced the others](webhook_is_retried_over_a_minute_apart.md)
+- [A woken site went on as if no copy had stood in for it](woken_site_goes_on_after_its_stand_in.md)
+- [A wrong list passed the registry's guard and took a hospital out of the model](wrong_registry_list_passes_the_guard_and_takes_a_hospital_out_of_the_model.md)
+- [A switch to shared members that another hospital lacks stops predictions](switch_to_shared_members_that_another_hospital_lacks_stops_predictions.md)
 - [A retired checkpoint came again](a-retired-checkpoint-came-again.md)
 - [Sign-in fails over ES512, or over a claim that the site does not use](sign_in_fails_over_es512_or_a_field_that_the_site_does_not_use.md)
 - [A true merge is doubted although its duplicate came first](true_merge_is_doubted_though_its_duplicate_came_first.md)

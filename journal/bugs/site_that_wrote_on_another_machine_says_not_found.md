@@ -6,6 +6,6 @@
 
 **The cause,** as read from the code. The old machine keeps [its note that it stored nothing](../decisions/where-nothing-stored-is-kept.md) unless the ledger shows another run. A run can store a load before the ledger has noted it.
 
-**It is open.** No fix has been tried. A run could let no load through until the ledger has noted it.
+**It is open.** Commit 110bd8e6 let no load through until the ledger had noted its run, and the script then passed. But one of the simulator's seeds then failed, so [we took it back](../decisions/where-nothing-stored-is-kept.md).
 
 **The test.** [Its script](../../tests/known_bugs/overload/site_that_wrote_on_another_machine_says_not_found.py) is an expected failure. It must win a race, so it runs only on demand.

@@ -13,7 +13,9 @@ Each pass was made by a tester who had not written the code. A find counts if it
 | Clients and connectors | c17fbd20 | 15 | 1, of the work for 0.2.0 | [a successor's stay](../bugs/successor_drops_the_right_copy_of_a_stay.md), and two kinds of key at sign-in. One find is documented behaviour |
 | The operator's tools | c17fbd20 | 12, of which the clients' test shared 2 | 0 | [a site on another machine](../bugs/site_that_wrote_on_another_machine_says_not_found.md), [a repeat's case](../bugs/export_gives_a_lost_request_the_case_of_its_repeat.md) |
 | The fixes of the clients | fa4b785f | 5 | 3 | none |
-PASSES
+| The fixes of persons and proofs | 351bbb61 | 4 | 3 | [a repeat reopens a later chart's draft](../bugs/repeat_under_the_same_case_reopens_a_cancelled_draft.md) |
+| The fixes of backups | 351bbb61 | 5 | 1 | [a snapshot brings a standby back](../../tests/known_bugs/model/snapshot_brings_back_a_removed_standby.py) |
+| The fixes of members and exports | 351bbb61 | 7 | 4 | none. Cards were only read |
 
 The mends of the last four passes' finds have their own tests, but no outside test has tried them.
 
@@ -40,6 +42,12 @@ The mends of the last four passes' finds have their own tests, but no outside te
 
 ## Leads that nobody has followed
 
+- With 110bd8e6, which we took back, the simulator's resumed hubs failed at seed 60: a site had records of a patient who was said to be purged. That commit may only have led to a fault that is still there.
+- After all records were lost and written off, a restore gave none although an older backup in the folder had them, and `--keep` then deleted that backup. This was seen once.
+- A request gets 202 without a second copy of its line if the trail's quota is used up or the mirror is dead.
+- A site's start takes rot in the last commit of its trail's log for a torn write.
+- A checkpoint that rots while a site runs fails its audits until the next start.
+- An approved chart's own erasure gets no addendum when a sibling's draft is approved later, although its certificate names that holder.
 - `MaxAbsScaler(clip=True)` and the isotonic calibration of trees differ from their exports on about 3% of rows. A site's probe may catch them.
 - `tamsin load` exits with 0 when a correction is left out and needs `--as-of`.
 - Tables take ids with curly quotation marks, soft hyphens or brackets, such as `['0123']`.
