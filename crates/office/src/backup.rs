@@ -180,7 +180,9 @@ fn copy_while(
             if broken.is_none() || broken == last_break {
                 return Ok(was_read && broken.is_none());
             }
-            last_break = broken;
+            if std::mem::replace(&mut last_break, broken).is_none() {
+                continue;
+            }
         }
         if Instant::now() > deadline {
             return Err(io::Error::other(
