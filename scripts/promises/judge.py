@@ -191,11 +191,12 @@ class History:
         for e in self.by_op["erase"]:
             for p in e["patient_ids"] if "reviewed" not in e else []:
                 follows.note(p, e["t0"])
+        for e in self.by_op["row"] * 4:  # Rows that share an identifier form a chain.
+            for a, b in permutations(e["links"][0], 2):
+                self.kin[a] |= self.kin[b]
         for e in self.by_op["row"]:
             row = tuple(e["links"][0])
             for a, b in permutations(row, 2):
-                self.kin[a] |= self.kin[b]
-                self.kin[b] |= self.kin[a]
                 if e["t0"] < self.must[a] and follows[a] < cancelled[row]:
                     self.may.note(b, follows[a]), self.origin.note(b, follows[a])
                     if e["status"] == 200 and e["t1"] < self.may[a] and cancelling[row] == NEVER and b != row[0] and a != row[0]:

@@ -129,7 +129,16 @@ def standby_answers(h: History) -> Iterator:
         if e["status"] == 200:
             yield e["got"]["model_version"] not in versions, e, "the standby's answer lacks its warning"
         elif e["status"] == 503 and "risk" not in e["got"] and e["site"] in installed and installed[e["site"]]["t1"] < e["t0"]:
-            yield last_approval.get(e["site"], {}).get("t0", NEVER) < e["t1"], e, f"it has a standby, and refused: {e['got']}"
+            is_removed = last_approval.get(e["site"], {}).get("t0", NEVER) < e["t1"]
+            yield is_removed or is_unchecked(h, e), e, f"it has a standby, and refused: {e['got']}"
+
+
+def is_unchecked(h: History, refusal: dict) -> bool:
+    """A site whose data was replaced keeps its standby silent until a hub has cleared it, and so at most until it first answers."""
+    site = refusal["site"]
+    replaced = [e["t0"] for e in h.by_op["disk"] if e["node"] == site and e["t0"] < refusal["t1"]]
+    answers = (e for e in (*h.ok("predict"), *h.standby_answers) if e["site"] == site)
+    return bool(replaced) and not any(max(replaced) < e["t0"] and e["t1"] + h.grace < refusal["t0"] for e in answers)
 
 
 @promise(81)
