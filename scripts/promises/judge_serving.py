@@ -119,7 +119,7 @@ def standby_answers(h: History) -> Iterator:
     installed = {e["site"]: e for e in h.by_op["standby"]}
     versions = {e["version"] for e in installed.values()}
     yield from ((len(versions) == 1, e, "the same records gave another hospital another standby") for e in installed.values())
-    last_approval = {e["leaving"]: e for e in h.ok("agree")}
+    last_approval, unchecked = {e["leaving"]: e for e in h.ok("agree")}, unchecked_spans(h)
     for e in h.standby_answers:
         got, removed_at = e["got"], last_approval.get(e["site"], {}).get("t1", NEVER)
         yield e["site"] in installed and got["model_version"] in versions and not got.get("shards_serving"), e, f"it has no such standby: {got}"
@@ -130,15 +130,19 @@ def standby_answers(h: History) -> Iterator:
             yield e["got"]["model_version"] not in versions, e, "the standby's answer lacks its warning"
         elif e["status"] == 503 and "risk" not in e["got"] and e["site"] in installed and installed[e["site"]]["t1"] < e["t0"]:
             is_removed = last_approval.get(e["site"], {}).get("t0", NEVER) < e["t1"]
-            yield is_removed or is_unchecked(h, e), e, f"it has a standby, and refused: {e['got']}"
+            is_unchecked = any(since < e["t1"] and e["t0"] < until for since, until in unchecked[e["site"]])
+            yield is_removed or is_unchecked, e, f"it has a standby, and refused: {e['got']}"
 
 
-def is_unchecked(h: History, refusal: dict) -> bool:
-    """A site whose data was replaced keeps its standby silent until a hub has cleared it, and so at most until it first answers."""
-    site = refusal["site"]
-    replaced = [e["t0"] for e in h.by_op["disk"] if e["node"] == site and e["t0"] < refusal["t1"]]
-    answers = (e for e in (*h.ok("predict"), *h.standby_answers) if e["site"] == site)
-    return bool(replaced) and not any(max(replaced) < e["t0"] and e["t1"] + h.grace < refusal["t0"] for e in answers)
+def unchecked_spans(h: History) -> dict[str, list[tuple[float, float]]]:
+    """A site whose data was replaced keeps its standby silent until a hub has cleared it. That is over once the standby has answered,
+    and soon after the site has shown that it reaches the ledger, by a prediction or a lookup."""
+    proofs = [(e, 0.0) for e in h.standby_answers] + [(e, h.grace) for e in (*h.ok("predict"), *h.ok("lookup"))]
+    spans = defaultdict(list)
+    for disk in h.disks:
+        ends = (e["t1"] + slack for e, slack in proofs if e["site"] == disk["node"] and disk["t1"] < e["t0"])
+        spans[disk["node"]].append((disk["t0"], min(ends, default=disk["t0"])))
+    return spans
 
 
 @promise(81)
