@@ -12,7 +12,7 @@ Yet a site that is cut off may answer from a model of the patient for one lease 
 | the base | waits too | forgets at once |
 | the limit | the hubs empty a slot that has no clean offer after 10 s | no lease reaches past it, whatever the holder does |
 | a change of leader | ends it | the time runs on |
-| the purge | does not wait | waits, except for a single stay |
+| the purge | does not wait | waits |
 | can replace the other | no | yes |
 
 The first is in 3987adb8, and the commit "Hand members over by a reprieve, and let no estimate allow an answer" removes it, with its message, its timers at sites and its part in the installer.
@@ -31,7 +31,7 @@ Before we chose, 0718e156 ran at 40 hospitals and 4M records with `--serve-while
 - **The time follows from the lease,** and is no part of the model spec. No version changes its name, and statuses and certificates still say that no duration was approved. It is capped at 38 s, so that a lease of an hour does not put a fence off by an hour.
 - **The ledger gives every holder the reprieve, and the holder may decline it.** Only the site knows whether its members are worth it. Ledgers of the earlier vocabularies replay as they did.
 - **It does not outlast a restart,** since a site that has no version yet declines. So the hubs end it after five seconds of silence, and not after a lease.
-- **A single stay gets it.** Without that, the new rule of refusal would have refused for each erased stay. The member moves into memory, so the stay's purge does not wait.
+- **A single stay should get it, and does not.** The sites can hand its member over, but the ledger [never grants that](../bugs/erased_stay_is_not_handed_over.md).
 - **A failing or very slow learner gives it up at once,** so its fences and purges come as before.
 
 ## What it costs

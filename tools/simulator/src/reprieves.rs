@@ -107,8 +107,8 @@ impl TimeLimits {
                 let id = request.pseudonym;
                 let is_new =
                     before.erasures().get(id).is_none() && request.accepted_ms == entry.time_ms;
-                // An approved duration does not apply to a single stay, but a handover does.
-                if is_new && (!id.is_stay() || self.duration_ms == 0) && !set_aside.has(id) {
+                // A single stay falls under the strict rule.
+                if is_new && !id.is_stay() && !set_aside.has(id) {
                     let limit = now + allowed_ms(before, self.duration_ms);
                     self.limits.insert(id, (now, limit));
                 }

@@ -82,10 +82,24 @@ fn versions_are_functions(history: &History, verdict: &mut Verdict) -> HashMap<D
 
 /// No hospital lies here. So a site that goes without one's members, as it would with a key that it
 /// should have replaced, serves another function than the version names.
+///
+/// Members that have seen no sepsis have no standing. That can be true only of a hospital which has
+/// started from nothing during the run.
 fn nobody_is_left_out(history: &History, verdict: &mut Verdict) {
+    let has_sepsis = |name: &str, span: Span| {
+        let mut sites = history.censuses.iter().map(|census| census.site);
+        sites.any(|site| {
+            name == format!("site-{site}") && span.1 < history.first_loss(site, &[Disk::Emptied])
+        })
+    };
     for (site, span, exchange) in &history.calls {
         if let Exchange::Status(Reply::Ok(status)) = exchange {
-            verdict.check(Promise::OneFunction, status.left_out.is_empty(), || {
+            let is_right = status.left_out.iter().all(|(name, reasons)| {
+                let shards = reasons.matches("shard ").count().max(1);
+                reasons.matches("too few septic hours").count() == shards
+                    && !has_sepsis(name, *span)
+            });
+            verdict.check(Promise::OneFunction, is_right, || {
                 format!("site-{site} left out {:?} in {span:?}", status.left_out)
             });
         }

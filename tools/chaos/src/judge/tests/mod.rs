@@ -273,6 +273,24 @@ fn a_site_that_goes_without_an_honest_hospitals_members() {
 }
 
 #[test]
+fn only_a_hospital_that_began_with_nothing_may_lack_sepsis() {
+    let no_sepsis = "shard 0: its hospital has too few septic hours";
+    let without = |name: &str, reasons: &str| {
+        let mut without = status(68, 9, false);
+        without["call"][2]["status"]["ok"]["left_out"] = json!({name: reasons});
+        without
+    };
+    check(&[], &[without("site-9", no_sepsis)], &[]);
+    check(
+        &[],
+        &[without("site-1", no_sepsis)],
+        &[Promise::OneFunction],
+    );
+    let mixed = format!("{no_sepsis}; shard 1: it does not open");
+    check(&[], &[without("site-9", &mixed)], &[Promise::OneFunction]);
+}
+
+#[test]
 fn complete_while_the_holder_is_down() {
     check(&[], &[lookup(38, Some("complete"))], &[Promise::NeverEarly]);
     // It may have attested just before it went down.
