@@ -141,7 +141,7 @@ def unchecked_spans(h: History) -> dict[str, list[tuple[float, float]]]:
     spans = defaultdict(list)
     for disk in h.disks:
         ends = (e["t1"] + slack for e, slack in proofs if e["site"] == disk["node"] and disk["t1"] < e["t0"])
-        spans[disk["node"]].append((disk["t0"], min(ends, default=disk["t0"])))
+        spans[disk["node"]].append((disk["t0"], min(ends, default=disk["t1"] + h.grace)))
     return spans
 
 

@@ -83,13 +83,14 @@ fn versions_are_functions(history: &History, verdict: &mut Verdict) -> HashMap<D
 /// No hospital lies here. So a site that goes without one's members, as it would with a key that it
 /// should have replaced, serves another function than the version names.
 ///
-/// Members that have seen no sepsis have no standing. That can be true only of a hospital which has
-/// started from nothing during the run.
+/// Members that have seen no sepsis have no standing. That can be true only of a newcomer, and of an
+/// emptied site until the federation has healed.
 fn nobody_is_left_out(history: &History, verdict: &mut Verdict) {
     let has_sepsis = |name: &str, span: Span| {
-        let mut sites = history.censuses.iter().map(|census| census.site);
-        sites.any(|site| {
-            name == format!("site-{site}") && span.1 < history.first_loss(site, &[Disk::Emptied])
+        let mut founders = history.censuses.iter().filter(|it| it.patients > 0);
+        let founder = founders.find(|it| name == format!("site-{}", it.site));
+        founder.is_some_and(|it| {
+            span.1 < history.first_loss(it.site, &[Disk::Emptied]) || history.is_after_healing(span)
         })
     };
     for (site, span, exchange) in &history.calls {

@@ -280,7 +280,8 @@ fn only_a_hospital_that_began_with_nothing_may_lack_sepsis() {
         without["call"][2]["status"]["ok"]["left_out"] = json!({name: reasons});
         without
     };
-    check(&[], &[without("site-9", no_sepsis)], &[]);
+    let newcomer = json!({"census": {"site": 9, "patients": 0, "placed": []}});
+    check(&[], &[newcomer, without("site-9", no_sepsis)], &[]);
     check(
         &[],
         &[without("site-1", no_sepsis)],
