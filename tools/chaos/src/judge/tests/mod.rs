@@ -280,8 +280,12 @@ fn only_a_hospital_that_began_with_nothing_may_lack_sepsis() {
         without["call"][2]["status"]["ok"]["left_out"] = json!({name: reasons});
         without
     };
-    let newcomer = json!({"census": {"site": 9, "patients": 0, "placed": []}});
-    check(&[], &[newcomer, without("site-9", no_sepsis)], &[]);
+    let census = |patients| json!({"census": {"site": 2, "patients": patients, "placed": []}});
+    check(
+        &[census(10)],
+        &[census(0), without("site-2", no_sepsis)],
+        &[],
+    );
     check(
         &[],
         &[without("site-1", no_sepsis)],
