@@ -6,6 +6,7 @@ There is one page for each bug: how it showed, its cause, the fix and its test, 
 
 These are among the [known issues](../../README.md#known-issues) and the [limits](../../docs/limits.md). Most are fixed in part, and their pages say what remains.
 
+- [An erased stay is not handed over](erased_stay_is_not_handed_over.md)
 - [The export gives a lost request the case of its repeat](export_gives_a_lost_request_the_case_of_its_repeat.md)
 - [A site that wrote on another machine says that it stored nothing](site_that_wrote_on_another_machine_says_not_found.md)
 - [A successor drops the right copy of a stay](successor_drops_the_right_copy_of_a_stay.md)

@@ -16,8 +16,9 @@ Each pass was made by a tester who had not written the code. A find counts if it
 | The fixes of persons and proofs | 351bbb61 | 4 | 3 | [a repeat reopens a later chart's draft](../bugs/repeat_under_the_same_case_reopens_a_cancelled_draft.md) |
 | The fixes of backups | 351bbb61 | 5 | 1 | [a snapshot brings a standby back](../../tests/known_bugs/model/snapshot_brings_back_a_removed_standby.py) |
 | The fixes of members and exports | 351bbb61 | 7 | 4 | none. Cards were only read |
+| The mends of those finds | 514edaf0 | 1 | 0, but a fix had claimed to cover it | [a stay's handover](../bugs/erased_stay_is_not_handed_over.md) |
 
-The mends of the last four passes' finds have their own tests, but no outside test has tried them.
+The last pass reran twelve earlier finds, and tried backups, stays and the trail's log. It only read the mends of the clients.
 
 ## What held
 
@@ -64,4 +65,27 @@ The mends of the last four passes' finds have their own tests, but no outside te
 | check | commit | result |
 |---|---|---|
 | `.ci/run` on half of a machine whose load was 100 to 380 | 4bb29edc | We stopped it after half an hour, because one test was known to fail. Until then it had passed the lints, 119 Rust tests and about 45% of the Python tests. |
-CHECKS
+| The Rust tests without chaos, the Python tests and the open bugs' scripts, under a load of 130 to 290 | 351bbb61 | Of 3,461 tests, 22 failed. All but one were tests, schemas or imports that a fix had outdated, or faults of the fixes, and are mended. The ledger's repair of four 8 MB entries ran out of its 90 s at a load of 280, and took 69 to 81 s in three runs at 150. |
+| The simulator, stopped after 12 of its 27 tests | 351bbb61 | Three failed. Two showed faults in the new rules of persons, and the third's output was lost. All three pass since. |
+| The promise check with `trees`, two kinds of fault | before 351bbb61 | It flagged promise 65 six times, by a judge that did not know a new kind of line. It then crashed on a field that we have since taken out of the reply. |
+| The promise check, seed 81101 | 351bbb61 | The newcomer raised no alarm. It flagged promise 65 in the same way 722 times, promise 45 twice and promise 80 107 times, and crashed in the same place. The mended judges pass that record for those three. |
+| The outside tests' scripts for persons, members, backups, exports, cards, proofs and clients | 514edaf0 | 68 of 69 pass. The other waits for a webhook's pauses to pass 59 s after a hang, which they no longer do. |
+| `.ci/run` | 514edaf0 | CI2 |
+
+We did not run chaos at full size, new seeds of the simulator, the planted bugs, or the 30 repeats of each test on a busy machine.
+
+## The judges that changed
+
+Each was read by somebody who had not written it.
+
+| judge | why it changed | the second reading |
+|---|---|---|
+| The simulator's handovers | They now last up to 38 s. | At first it also counted handovers that failed. It is as strict again. |
+| The simulator's charts | It demanded erasures that now need proof, in 82 of 1,000 seeds. | Two new exemptions fit the rule, and two older ones became narrower. |
+| Promises 130 and 229 | The rules of refusal and handover are new. | 130 is stricter, and 229 follows its promise. The runs no longer cover the default weights. |
+| Promise 45 | Two rows of an index that share an id make one person, which the judge did not follow. | Both certificates were right. The wider kin also loosens promises 8 and 62 for 57 of 6,488 ids. |
+| Promise 65 | An export now has lines for ids that another hospital asked for. | It is a little weaker, since it does not check those lines' times. |
+| Promise 80 | A standby in a replaced folder is silent until a hub has cleared it. That refused predictions for up to 2.5 s. | The first excuse had no end. It now ends once the site has reached the ledger. |
+| Chaos, on members that are left out | A newcomer or an emptied site can have no septic hour, and its members then have no standing. | The first version still flagged newcomers, and excused an emptied site for good. Both are mended. The judge does not see the labels. |
+| The share of requests that need a person | A chart no longer erases. | After readmissions it is 4.85% by national number, and its bound went from 3% to 5.8%. |
+| A unit test of scores | Its case of one shard was dropped. | No reason was given. Real processes pass that case, and it should come back. |
