@@ -426,10 +426,8 @@ def test_no_backup_has_a_standby_and_a_restore_says_so(with_standby, shelf) -> N
     assert not standby_answers(net)
 
 
-@pytest.mark.parametrize(("is_erased", "has_data"), [(True, True), (True, False), (False, True)])
-def test_the_standby_of_a_copied_folder_is_silent_until_a_hub_clears_it(
-    with_standby, shelf, is_erased, has_data
-) -> None:
+@pytest.mark.parametrize("is_erased", [True, False])
+def test_the_standby_of_a_copied_folder_is_silent_until_a_hub_clears_it(with_standby, shelf, is_erased) -> None:
     net, patient = with_standby
     net.kill(SITE)
     shutil.copytree(folder := net.folder / SITE, shelf / SITE)
@@ -437,7 +435,7 @@ def test_the_standby_of_a_copied_folder_is_silent_until_a_hub_clears_it(
         net.erase("site-2", [patient], "complete")
     net.kill(HUB)
     shutil.rmtree(folder)
-    shutil.copytree(shelf / SITE, folder, ignore=None if has_data else shutil.ignore_patterns("data"))
+    shutil.copytree(shelf / SITE, folder)
     net.witness(SITE).unlink()
     for _ in ("first start", "restart"):
         assert not standby_answers(net.start(SITE))

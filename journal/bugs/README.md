@@ -6,6 +6,7 @@ There is one page for each bug: how it showed, its cause, the fix and its test, 
 
 These are among the [known issues](../../README.md#known-issues) and the [limits](../../docs/limits.md). Most are fixed in part, and their pages say what remains.
 
+- [A copy of a site's folder without its data brings back an erased patient's standby](snapshot_or_emptied_copy_brings_back_an_erased_patients_standby.md)
 - [An erased stay is not handed over](erased_stay_is_not_handed_over.md)
 - [The export gives a lost request the case of its repeat](export_gives_a_lost_request_the_case_of_its_repeat.md)
 - [A site that wrote on another machine says that it stored nothing](site_that_wrote_on_another_machine_says_not_found.md)
@@ -172,7 +173,6 @@ These are among the [known issues](../../README.md#known-issues) and the [limits
 - [A second restore with a damaged backup stopped the site](second_restore_with_a_damaged_backup_stops_the_site.md)
 - [The shipped unit made a backup refuse linked data](shipped_unit_makes_backup_and_restore_refuse_linked_data.md)
 - [Nobody could sign in, over fields that the site does not use](sign_in_fails_over_fields_that_the_site_does_not_use.md)
-- [A copy of a site's folder without its data brought back an erased patient's standby](snapshot_or_emptied_copy_brings_back_an_erased_patients_standby.md)
 - [A file of an earlier download was loaded as new](stale_file_of_an_earlier_download_is_loaded_as_new.md)
 - [A cleared stranger was erased once the patient's chart was emptied](stranger_whose_draft_was_cancelled_is_erased_once_the_patients_chart_is_emptied.md)
 - [A table stored an id with a spreadsheet's apostrophe](table_stores_an_id_with_a_spreadsheets_apostrophe.md)

@@ -85,7 +85,7 @@ Each was read by somebody who had not written it.
 | Promises 130 and 229 | The rules of refusal and handover are new. | 130 is stricter, and 229 follows its promise. The runs no longer cover the default weights. |
 | Promise 45 | Two rows of an index that share an id make one person, which the judge did not follow. | Both certificates were right. The wider kin also loosens promises 8 and 62 for 57 of 6,488 ids. |
 | Promise 65 | An export now has lines for ids that another hospital asked for. | It is a little weaker, since it does not check those lines' times. |
-| Promise 80 | A standby in a replaced folder is silent until a hub has cleared it. That refused predictions for up to 2.5 s. | The first excuse had no end. It now ends once the site has reached the ledger. |
-| Chaos, on members that are left out | A newcomer or an emptied site can have no septic hour, and its members then have no standing. | The first version still flagged newcomers, and excused an emptied site for good. Both are mended. The judge does not see the labels. |
+| Promise 80 | A standby in a copied folder is silent until a hub has cleared it. That refused predictions for up to 2.5 s. | The first excuse had no end. It now ends once the site has reached the ledger. |
+| Chaos, on members that are left out | A newcomer or an emptied site can have no septic hour, and its members then have no standing. | The first version still flagged newcomers, and excused an emptied site for good. Both are mended. The judge does not see the labels, so it takes a newcomer's word. `remembered` goes by the same status, and `forgotten` is unchanged. |
 | The share of requests that need a person | A chart no longer erases. | After readmissions it is 4.85% by national number, and its bound went from 3% to 5.8%. |
 | A unit test of scores | Its case of one shard was dropped. | No reason was given. Real processes pass that case, and it should come back. |

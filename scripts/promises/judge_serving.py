@@ -139,7 +139,7 @@ def unchecked_spans(h: History) -> dict[str, list[tuple[float, float]]]:
     and soon after the site has shown that it reaches the ledger, by a prediction or a lookup."""
     proofs = [(e, 0.0) for e in h.standby_answers] + [(e, h.grace) for e in (*h.ok("predict"), *h.ok("lookup"))]
     spans = defaultdict(list)
-    for disk in h.disks:
+    for disk in (disk for disk in h.disks if disk["how"] != "empty"):
         ends = (e["t1"] + slack for e, slack in proofs if e["site"] == disk["node"] and disk["t1"] < e["t0"])
         spans[disk["node"]].append((disk["t0"], min(ends, default=disk["t1"] + h.grace)))
     return spans

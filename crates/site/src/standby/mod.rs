@@ -38,9 +38,7 @@ const UNCHECKED_MARK: &str = "standby-unchecked";
 /// start takes the stamp from the data folder.
 pub(crate) fn note_if_copied(folder: &Path, data_dir: &Path) -> bool {
     let may_exist = |name| tamsin_files::exists(&folder.join(name)).unwrap_or(true);
-    // A folder whose data is gone may be a copy of just the keys and settings.
-    let has_run = tamsin_files::exists(&data_dir.join(crate::log_format::FOLDER)).unwrap_or(false);
-    let is_copy = (!has_run || tamsin_ledger::has_copied_stamp(data_dir)) && may_exist(MODEL_FILE);
+    let is_copy = tamsin_ledger::has_copied_stamp(data_dir) && may_exist(MODEL_FILE);
     if is_copy && let Err(error) = tamsin_files::mark(&folder.join(UNCHECKED_MARK)) {
         tracing::warn!(%error, "cannot note that the standby model is unchecked");
     }

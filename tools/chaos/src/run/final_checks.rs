@@ -85,6 +85,7 @@ pub(super) async fn question(clients: &Arc<Clients>) {
         for question in 0..QUESTIONS {
             insist(|| recorder.predict(site, question, true)).await;
         }
+        insist(|| recorder.status(site)).await;
         if recorder.patients.are_marked {
             probe_all(recorder, site, &everyone).await;
         }
