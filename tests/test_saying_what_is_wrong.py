@@ -89,7 +89,11 @@ def test_a_removed_site_raises_no_alert_about_the_quorum(federation: Callable[..
     net = federation(3, "--approvals", "1").start()
     tamsin("remove", net.folder, "site-3", "--yes")
     eventually(lambda: "was removed" in (net.call("site-3", "/v1/status").json()["trouble"] or ""))
-    eventually(lambda: "\ntamsin_hubs_voting 1\n" in net.call("site-3", "/metrics").text)
+    metrics = lambda: net.call("site-3", "/metrics").text
+    for _ in ("as it ran", "after a restart"):
+        eventually(lambda: "\ntamsin_hubs 1\n" in (text := metrics()) and "tamsin_hubs_voting" not in text)
+        net.kill("site-3")
+        net.start("site-3")
 
 
 def test_a_leaders_clock_that_is_days_off_is_named(federation: Callable[..., Federation]) -> None:

@@ -56,7 +56,7 @@ async fn scrape(State(watched): Watched) -> Result<Scrape> {
     let mut scrape = Scrape::new(
         [&config.data_dir],
         config.trust.hubs.len(),
-        health.hubs_voting,
+        Some(health.hubs_voting),
     );
     scrape.gauge("leading", "Whether this hub leads", health.leading);
     scrape.gauge(

@@ -79,7 +79,7 @@ impl Scrape {
     pub fn new<'a>(
         folders: impl IntoIterator<Item = &'a PathBuf>,
         hubs: usize,
-        hubs_voting: u32,
+        hubs_voting: Option<u32>,
     ) -> Self {
         let mut scrape = Self(Registry::with_prefix("tamsin"));
         let labels = [
@@ -90,11 +90,13 @@ impl Scrape {
         ];
         scrape.add("build", "What the node runs", Info::new(labels));
         scrape.gauge("hubs", "Hubs in the federation", hubs as u64);
-        scrape.gauge(
-            "hubs_voting",
-            "Hubs that are up, caught up and voting",
-            hubs_voting,
-        );
+        if let Some(voting) = hubs_voting {
+            scrape.gauge(
+                "hubs_voting",
+                "Hubs that are up, caught up and voting",
+                voting,
+            );
+        }
         let share_free = |disk: &StatVfs| disk.f_bavail as f64 / disk.f_blocks.max(1) as f64;
         let disks = folders.into_iter().flat_map(rustix::fs::statvfs);
         if let Some(disk) = disks.min_by(|a, b| share_free(a).total_cmp(&share_free(b))) {

@@ -201,7 +201,8 @@ fn quota_trouble(used_up: &[Quota]) -> Option<String> {
 pub async fn scrape(State(app): State<App>) -> Result<Scrape> {
     let ask = |query| tokio::time::timeout(HUB_PATIENCE, app.site.ask(query));
     let (answer, keepers) = tokio::join!(ask(Query::Backlog), ask(Query::Keepers));
-    let has_answered = matches!(answer, Ok(Ok(_) | Err(tamsin_site::Error::Removed)));
+    // A leader answers a removed hospital, but no longer tells it how many hubs vote.
+    let is_told = !matches!(answer, Ok(Err(tamsin_site::Error::Removed)));
     let backlog = if let Ok(Ok(Answer::Backlog(backlog))) = answer {
         Some(backlog)
     } else {
@@ -209,7 +210,7 @@ pub async fn scrape(State(app): State<App>) -> Result<Scrape> {
     };
     let (config, status) = (app.site.config(), status_of(&app).await?);
     // What was last heard from a hub that no longer answers must not keep the quorum alert quiet.
-    let hubs_voting = status.hubs_voting * u32::from(has_answered);
+    let hubs_voting = is_told.then(|| backlog.map_or(0, |_| status.hubs_voting));
     let folders = [&config.data_dir].into_iter().chain(&config.mirror);
     let mut scrape = Scrape::new(folders, config.hubs.len(), hubs_voting);
     backlog.inspect(|backlog| scrape.backlog(backlog));
