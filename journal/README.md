@@ -41,6 +41,7 @@ A figure is of the commit named beside it, and [the benchmarks](../docs/benchmar
 
 [The outside tests of 0718e156](reviews/outside-tests-of-0718e156.md) has what each pass found, what is open, and every check.
 
+- [What did the fixes of 0718e156 cost?](measurements/what-the-fixes-of-0718e156-cost.md)
 - [A backup proves itself](decisions/a-backup-proves-itself.md)
 - [A download must be proved whole](decisions/a-download-is-proved-whole.md)
 - [When is a list that matches somebody still trouble?](decisions/a-list-that-matches-in-part.md)
