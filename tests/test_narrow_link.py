@@ -125,8 +125,7 @@ def test_a_hub_whose_member_is_far_behind_is_not_ready_and_does_not_count_as_vot
     for _ in range(100):
         time.sleep(0.05)
         assert voting() == 2
-        if is_ready():
-            pytest.xfail("an open bug; see journal/bugs/lagging_hub_says_for_a_moment_that_it_is_ready.md")
+        assert not is_ready()
 
     run("tc qdisc del dev near root")
     eventually(lambda: voting() == 3 and is_ready())

@@ -8,6 +8,7 @@ mod absence;
 mod catch_up;
 mod client;
 mod delay;
+mod lag;
 mod loan;
 mod loss;
 mod member;
@@ -89,6 +90,8 @@ struct View {
     voting: u32,
     /// Until when this hub is among those that vote, unless it hears more.
     votes_until: Option<Instant>,
+    /// Whether the last status that this hub made says that it does not vote.
+    has_withdrawn: bool,
     /// Of the other voting hubs, the one that most sites reach.
     successor: Option<u8>,
     /// By hub, as last heard. They may be of any age.
@@ -257,8 +260,8 @@ impl Ledger for Etcd {
     }
 
     fn is_voting(&self) -> bool {
-        let votes_until = self.replica.view().votes_until;
-        votes_until.is_some_and(|until| Instant::now() < until)
+        let view = self.replica.view();
+        !view.has_withdrawn && view.votes_until.is_some_and(|until| Instant::now() < until)
     }
 
     fn orders_writes(&self) -> Option<bool> {

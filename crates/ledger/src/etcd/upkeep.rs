@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use super::Replica;
 use super::absence;
 use super::catch_up::CatchUp;
+use super::lag::Lag;
 use super::loss::{archived_epoch, mark_cut};
 use super::roll::{Heard, SILENCE};
 use super::store::{Epoch, HubStatus, Survey};
@@ -19,8 +20,6 @@ use crate::{Error, locked, majority};
 const ROUND: Duration = Duration::from_millis(250);
 /// The pace while this hub fetches old entries or serves them.
 const BUSY_ROUND: Duration = Duration::from_millis(10);
-/// A hub whose member is further behind than this does not count as voting.
-const LAG_MAX: Duration = Duration::from_secs(2);
 const TRIM_EVERY: Duration = Duration::from_secs(3);
 /// For how many trims etcd keeps what only a minority lacks, to spare a restarted hub the relay.
 const GRACE_TRIMS: usize = 3;
@@ -35,8 +34,7 @@ struct Upkeep {
     at_head: bool,
     /// That of the archive, as it was when etcd was found without a head.
     epoch: Option<Epoch>,
-    /// When each of the recent surveys was answered, and its revision, oldest first.
-    surveys: VecDeque<(Instant, i64)>,
+    lag: Lag,
     served_at: Option<Instant>,
     trimmed_at: Instant,
     /// How many entries were safe on a majority at each of the last few trims, oldest first.
@@ -50,7 +48,7 @@ pub(super) async fn run(replica: Arc<Replica>) {
         synced: Tip::default(),
         at_head: false,
         epoch: None,
-        surveys: VecDeque::new(),
+        lag: Lag::default(),
         served_at: None,
         trimmed_at: Instant::now(),
         safe_history: VecDeque::from([0; GRACE_TRIMS]),
@@ -92,7 +90,7 @@ impl Upkeep {
             self.at_head = false;
             return super::owner::claim(replica).await;
         };
-        self.surveys.push_back((Instant::now(), survey.revision));
+        self.lag.note_survey(Instant::now(), survey.revision);
         let statuses = survey.statuses.iter();
         replica.view().statuses = statuses.map(|(&hub, &(it, _))| (hub, it)).collect();
         locked(&replica.roll).listen(&survey);
@@ -128,7 +126,7 @@ impl Upkeep {
     }
 
     async fn status(&mut self) -> Result<HubStatus, Error> {
-        let votes = self.keeps_up();
+        let voting = self.votes();
         let (replica, tip) = (&self.replica, self.replica.archive.tip());
         if tip != self.synced {
             replica.on_disk(Archive::sync).await?;
@@ -137,12 +135,10 @@ impl Upkeep {
         let safe = replica.view().verified.min(tip.length);
         let report = replica.view().sites_linked;
         let report = report.filter(|(_, made_at)| made_at.elapsed() < SILENCE / 2);
-        // No hub can read a ledger that has yet to be founded.
-        let could_lead = !replica.view().is_reader_behind || self.epoch.is_some();
         Ok(HubStatus {
             tip,
             safe,
-            voting: votes && self.at_head && could_lead,
+            voting,
             request: self.catch_up.request(),
             stranded_below: self.catch_up.stranded_below(),
             sites_linked: report.map_or(0, |(sites, _)| sites),
@@ -151,13 +147,16 @@ impl Upkeep {
         })
     }
 
-    /// Whether this hub has lately been in touch with etcd, and has no member that has yet to reach
-    /// what it saw then. A member that names a leader may still be megabytes behind it.
-    fn keeps_up(&mut self) -> bool {
-        self.surveys
-            .retain(|(answered_at, _)| answered_at.elapsed() < LAG_MAX);
-        let (oldest, member) = (self.surveys.front(), self.replica.member.as_ref());
-        oldest.is_some_and(|&(_, revision)| member.is_none_or(|member| member.votes_at(revision)))
+    /// Whether this hub could lead, and has no member that [lags](Lag). If not, it stops saying that it
+    /// votes at once, before the other hubs hear of it.
+    fn votes(&mut self) -> bool {
+        let member = self.replica.member.as_ref();
+        // No hub can read a ledger that has yet to be founded.
+        let could_lead = !self.replica.view().is_reader_behind || self.epoch.is_some();
+        let revision = (self.lag).revision_to_reach(Instant::now(), self.at_head && could_lead);
+        let votes = revision.is_some_and(|it| member.is_none_or(|member| member.votes_at(it)));
+        self.replica.view().has_withdrawn = !votes;
+        votes
     }
 
     /// If every hub is intact and none is ahead of the `head`, the ledger has lost nothing.
