@@ -217,6 +217,27 @@ impl Archive {
         Ok(true)
     }
 
+    /// Adds those of `entries` that the log lacks, if they lead from `from` to `to`. Says whether the
+    /// log passes through `to` afterwards.
+    pub fn extend_to(&self, from: Tip, entries: &[Bytes], to: Tip) -> Result<bool, Error> {
+        let mut tips = vec![from];
+        for entry in entries {
+            tips.push(tips[tips.len() - 1].after(entry));
+        }
+        if tips.last() != Some(&to) {
+            return Ok(false);
+        }
+        for (after, entry) in tips.into_iter().zip(entries) {
+            self.append(after, entry)?;
+        }
+        Ok(self.passes(to))
+    }
+
+    /// How often the log was cut since it was opened.
+    pub fn cuts(&self) -> u64 {
+        locked(&self.catalog).cuts
+    }
+
     /// Makes the entries so far durable and seals them, without holding up appends. Only from then
     /// on is their loss told from a crash in mid-write.
     pub fn sync(&self) -> Result<(), Error> {
@@ -350,7 +371,7 @@ impl Archive {
     }
 
     /// At least the first of the entries `from..=to`, each with the tip that it led to.
-    fn records(&self, from: u64, to: u64) -> Result<Vec<(Bytes, Tip)>, Error> {
+    pub fn records(&self, from: u64, to: u64) -> Result<Vec<(Bytes, Tip)>, Error> {
         let (segment, offsets) = locked(&self.catalog).locate(from, to)?;
         segment.read(from, &offsets)
     }

@@ -1,17 +1,19 @@
 //! Bringing an archive into line with etcd, whatever state it is in.
 //!
-//! Entries that etcd has trimmed come from a peer's archive, a page at a time, through etcd itself:
-//! hubs need no other way to reach each other. They count only once the chain reaches a tip in
-//! etcd. Raft brings each page to this hub's own member, so the hub waits for that, and reads the
-//! page there.
+//! Entries that etcd has trimmed come [straight](super::direct) from a peer's archive. Hubs that
+//! cannot call each other, as with an external etcd, *relay* them through etcd instead, a page at a
+//! time. Those count only once the chain reaches a tip in etcd. Raft brings each page to this hub's own
+//! member, so the hub waits for that, and reads the page there.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
+use super::direct::Fetcher;
 use super::owner::Guarded;
 use super::store::{HubStatus, Relay, RelayRequest, Store, Survey};
-use super::{Pulled, Replica};
+use super::{Pulled, Replica, Vouched};
 use crate::Error;
 use crate::archive::{Archive, Tip};
 
@@ -25,6 +27,7 @@ const STRANDED_AFTER: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub(super) struct CatchUp {
+    fetcher: Fetcher,
     /// The head towards which this hub has nobody to ask, and since when.
     stranded: Option<(Tip, Instant)>,
     /// The request that this hub's status carries, and since when.
@@ -45,6 +48,11 @@ impl CatchUp {
         self.asking.map(|(request, _)| request)
     }
 
+    /// Whether entries are coming that need no further step.
+    pub fn is_fetching(&self) -> bool {
+        self.fetcher.is_running()
+    }
+
     pub fn stranded_below(&self) -> Option<Tip> {
         let (head, since) = self.stranded?;
         (since.elapsed() >= STRANDED_AFTER).then_some(head)
@@ -56,16 +64,22 @@ impl CatchUp {
     /// ledger has lost entries.
     pub async fn step(
         &mut self,
-        replica: &Replica,
+        replica: &Arc<Replica>,
         before: Tip,
         target: Tip,
         survey: &mut Survey,
     ) -> Result<bool, Error> {
         let stranded = self.stranded.take().filter(|&(head, _)| head == target);
         if before.length > target.length {
-            abandon(replica, target.length).await?;
+            self.abandon(replica, target.length).await?;
+        }
+        if self.fetcher.collect() == Some(replica.archive.tip()) {
+            self.cut_further(replica).await?;
         }
         if replica.archive.tip().length < target.length {
+            if self.is_fetching() {
+                return Ok(false);
+            }
             let pulled = if survey.head.is_some() {
                 replica.pull().await?
             } else {
@@ -76,8 +90,8 @@ impl CatchUp {
                 Pulled::Diverged => self.cut_further(replica).await?,
                 Pulled::Trimmed if self.awaits_member(replica, survey).await => {}
                 Pulled::Trimmed => {
-                    self.fetch(replica, survey).await?;
-                    if self.asking.is_none() && survey.head.is_some() {
+                    self.fetch(replica, target, survey).await?;
+                    if self.asking.is_none() && !self.is_fetching() && survey.head.is_some() {
                         self.stranded = stranded.or(Some((target, Instant::now())));
                     }
                 }
@@ -146,8 +160,13 @@ impl CatchUp {
         member.is_approaching(behind_since.max(sent_at)).await
     }
 
-    /// Takes the page that a peer has sent, if any, and asks for the next.
-    async fn fetch(&mut self, replica: &Replica, survey: &mut Survey) -> Result<(), Error> {
+    /// Takes the page that a peer has relayed, if any, and asks for more.
+    async fn fetch(
+        &mut self,
+        replica: &Arc<Replica>,
+        target: Tip,
+        survey: &mut Survey,
+    ) -> Result<(), Error> {
         let tip = replica.archive.tip();
         let relay = survey.relay.take().map(|(relay, _)| relay);
         match relay.filter(|relay| relay.after == tip) {
@@ -180,6 +199,11 @@ impl CatchUp {
         let has_more =
             |status: &HubStatus| best.map_or(status.safe > after.length, |best| status.tip == best);
         let peers: Vec<u8> = peers(replica, survey, has_more).collect();
+        let is_head = survey.head.is_some();
+        if self.fetcher.begin(replica, &peers, target, is_head).await {
+            self.asking = None;
+            return Ok(());
+        }
         self.attempts += 1;
         self.asking = self.silences.checked_rem(peers.len()).map(|turn| {
             let request = RelayRequest {
@@ -195,11 +219,31 @@ impl CatchUp {
     /// Drops entries from the end of an archive that has left the ledger's history somewhere.
     async fn cut_further(&mut self, replica: &Replica) -> Result<(), Error> {
         self.step_back = self.step_back.saturating_mul(2).max(1);
-        abandon(
-            replica,
-            replica.archive.tip().length.saturating_sub(self.step_back),
-        )
-        .await
+        let length = replica.archive.tip().length.saturating_sub(self.step_back);
+        self.abandon(replica, length).await
+    }
+
+    /// Drops the entries after `length`, which the ledger does not have.
+    async fn abandon(&mut self, replica: &Replica, length: u64) -> Result<(), Error> {
+        tracing::warn!(
+            length,
+            "this hub's archive goes beyond or against the ledger; setting its end aside"
+        );
+        self.fetcher.stop().await;
+        {
+            let mut view = replica.view();
+            view.rewound |= view.handed_out > length;
+            // The chain has just been shown wrong, and nobody knows yet from where.
+            (view.caught_up, view.verified, view.vouched) = (false, 0, Vouched::default());
+        }
+        if let Some(member) = &replica.member {
+            member.was_cut.store(true, Ordering::SeqCst);
+            member.is_compared.send_replace(true);
+        }
+        replica.losses.note_cut().await?;
+        replica.on_disk(move |archive| archive.cut(length)).await?;
+        replica.view().verified = 0;
+        Ok(())
     }
 }
 
@@ -216,26 +260,4 @@ fn peers(
     passing
         .map(|(&hub, _)| hub)
         .filter(|&hub| hub != replica.hub)
-}
-
-/// Drops the entries after `length`, which the ledger does not have.
-async fn abandon(replica: &Replica, length: u64) -> Result<(), Error> {
-    tracing::warn!(
-        length,
-        "this hub's archive goes beyond or against the ledger; setting its end aside"
-    );
-    {
-        let mut view = replica.view();
-        view.rewound |= view.handed_out > length;
-        // The chain has just been shown wrong, and nobody knows yet from where.
-        (view.caught_up, view.verified) = (false, 0);
-    }
-    if let Some(member) = &replica.member {
-        member.was_cut.store(true, Ordering::SeqCst);
-        member.is_compared.send_replace(true);
-    }
-    replica.losses.note_cut().await?;
-    replica.on_disk(move |archive| archive.cut(length)).await?;
-    replica.view().verified = 0;
-    Ok(())
 }

@@ -2,12 +2,14 @@
 //! archives hold them all.
 //!
 //! An archive may be empty, old, or from a history that the other hubs have abandoned. So an entry
-//! is handed out only once the hash chain has *verified* it: a tip at or after it was seen in etcd.
+//! is handed out only once the hash chain has *verified* it: a tip at or after it was seen in etcd. That
+//! chain lies in this hub's archive, or in that of the hub which is [sending it](direct) the entries.
 
 mod absence;
 mod catch_up;
 mod client;
 mod delay;
+mod direct;
 mod lag;
 mod loan;
 mod loss;
@@ -74,11 +76,13 @@ struct Replica {
 
 #[derive(Default)]
 struct View {
-    /// Whether the archive has reached a head that was not stale. Nothing is handed out before.
+    /// Whether the archive has reached a head that was not stale. Before that, only `vouched`
+    /// entries are handed out.
     caught_up: bool,
     /// How many archived entries the hash chain has verified.
     verified: u64,
-    /// The most that `verified` has been since catching up: the caller may have built on these.
+    vouched: Vouched,
+    /// The most entries that have been handed out: the caller may have built on these.
     handed_out: u64,
     rewound: bool,
     /// The other federation that etcd was found to belong to.
@@ -102,6 +106,23 @@ struct View {
     /// See [`Ledger::compare_delays`].
     is_resting: bool,
     rivals: Vec<OtherHub>,
+}
+
+/// How far the archive is known to lead to a head in etcd, by the word of a hub that has the rest.
+#[derive(Clone, Copy, Default)]
+struct Vouched {
+    /// It is below `head_length`, so that a reader never takes itself for caught up on this word alone.
+    length: u64,
+    head_length: u64,
+}
+
+impl Vouched {
+    fn up_to(tip: Tip, head: Tip) -> Self {
+        Self {
+            length: tip.length.min(head.length.saturating_sub(1)),
+            head_length: head.length,
+        }
+    }
 }
 
 /// What an attempt to extend the archive from etcd came to.
@@ -192,6 +213,9 @@ impl Etcd {
         workers.spawn(upkeep::run(replica.clone()));
         workers.spawn(roll::watch(replica.clone()));
         workers.spawn(loan::lend(replica.clone()));
+        if let Some(member) = replica.member.clone() {
+            workers.spawn(direct::answer_calls(replica.clone(), member));
+        }
         let scrubbed = replica.clone();
         workers.spawn(async move {
             scrubbed
@@ -233,12 +257,19 @@ impl Ledger for Etcd {
 
     async fn read(&self, from: u64) -> Result<Page, Error> {
         let replica = &self.replica;
-        if from > replica.verified()? && !matches!(replica.pull().await?, Pulled::Progress) {
-            return Err(catching_up());
-        }
-        let (length, heartbeat) = (replica.verified()?, replica.view().heartbeat);
+        let (last, length) = match replica.vouched_for(from) {
+            Some(vouched) => (vouched.length, vouched.head_length),
+            None => {
+                if from > replica.verified()? && !matches!(replica.pull().await?, Pulled::Progress)
+                {
+                    return Err(catching_up());
+                }
+                replica.verified().map(|length| (length, length))?
+            }
+        };
+        let heartbeat = replica.view().heartbeat;
         let entries = replica
-            .on_disk(move |archive| archive.page(from, length))
+            .on_disk(move |archive| archive.page(from, last))
             .await?;
         Ok(Page {
             entries,
@@ -513,12 +544,23 @@ impl Replica {
         }
     }
 
+    /// What may be handed out beyond that, if it reaches `log_index`.
+    fn vouched_for(&self, log_index: u64) -> Option<Vouched> {
+        let mut view = self.view();
+        let (vouched, verified) = (view.vouched, if view.caught_up { view.verified } else { 0 });
+        if view.rewound || vouched.length < log_index || vouched.length <= verified {
+            return None;
+        }
+        view.handed_out = view.handed_out.max(vouched.length);
+        Some(vouched)
+    }
+
     fn if_verified<T>(
         &self,
         log_index: u64,
         read: fn(&Archive, u64) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        if log_index > self.verified()? {
+        if self.vouched_for(log_index).is_none() && log_index > self.verified()? {
             return Err(Error::NotArchived { log_index });
         }
         self.note_damage(read(&self.archive, log_index))

@@ -18,7 +18,7 @@ use crate::{Error, locked, majority};
 
 /// Each round is also a write that shows the other hubs that this one is up.
 const ROUND: Duration = Duration::from_millis(250);
-/// The pace while this hub fetches old entries or serves them.
+/// The pace while this hub is behind, or relays old entries.
 const BUSY_ROUND: Duration = Duration::from_millis(10);
 const TRIM_EVERY: Duration = Duration::from_secs(3);
 /// For how many trims etcd keeps what only a minority lacks, to spare a restarted hub the relay.
@@ -57,7 +57,8 @@ pub(super) async fn run(replica: Arc<Replica>) {
     loop {
         let round = upkeep.round().await;
         locked(&upkeep.replica.roll).count_voters(&upkeep.replica);
-        let busy = !upkeep.at_head || upkeep.served_at.is_some_and(|at| at.elapsed() < SILENCE);
+        let needs_step = !upkeep.at_head && !upkeep.catch_up.is_fetching();
+        let busy = needs_step || upkeep.served_at.is_some_and(|at| at.elapsed() < SILENCE);
         if let Err(error) = &round {
             // A hub that cannot write its archive is falling behind, whatever the last good round
             // found.
@@ -81,7 +82,7 @@ pub(super) async fn run(replica: Arc<Replica>) {
 
 impl Upkeep {
     async fn round(&mut self) -> Result<(), Error> {
-        let replica = &*self.replica.clone();
+        let replica = &self.replica.clone();
         let status = self.status().await?;
         let began_at = absence::now();
         let delay = replica.delay.get().filter(|_| !replica.view().is_resting);
@@ -197,7 +198,7 @@ impl Upkeep {
     /// the first start they are all empty; after a loss of etcd, an absent hub might be the one
     /// with the most.
     async fn found(&mut self, before: Tip, mut survey: Survey) -> Result<(), Error> {
-        let replica = &*self.replica.clone();
+        let replica = &self.replica.clone();
         // Whole archives may pass through etcd here, and it keeps each deleted page until a compaction.
         if survey.relay.is_some() || self.trimmed_at.elapsed() >= TRIM_EVERY {
             self.trimmed_at = Instant::now();

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "a test's helpers fail the test")]
 
 mod contract;
+mod direct;
 mod explained;
 mod faults;
 mod hubs;

@@ -1,6 +1,6 @@
 //! The gate: the hub answers at its member's peer port, and passes on all but the
 //! [repeats](super::repeats). The member itself listens on a loopback port, where it still demands a
-//! hub's certificate.
+//! hub's certificate. Calls that are meant for the hub itself become [lines](super::lines).
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -19,14 +19,18 @@ use hyper::server::conn::http1::Builder;
 use hyper::service::service_fn;
 use hyper::{Request, Response, StatusCode};
 use hyper_util::rt::TokioIo;
+use rustls::ServerConfig;
 use rustls::pki_types::ServerName;
+use rustls::server::Acceptor;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{sleep, timeout};
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_rustls::server::TlsStream;
+use tokio_rustls::{LazyConfigAcceptor, TlsConnector};
 use tokio_util::io::StreamReader;
 
 use super::POLL_EVERY;
+use super::lines::{self, Line};
 use super::repeats::{Frame, Framing, PostFilter, StreamFilter};
 use super::tls::MutualTls;
 use crate::locked;
@@ -58,7 +62,9 @@ pub(super) struct Gate {
 
 /// What all the connections share.
 struct Passage {
-    acceptor: TlsAcceptor,
+    for_members: Arc<ServerConfig>,
+    for_lines: Arc<ServerConfig>,
+    calls: mpsc::Sender<Line>,
     connector: TlsConnector,
     member_name: ServerName<'static>,
     member_address: SocketAddr,
@@ -67,13 +73,22 @@ struct Passage {
 
 impl Gate {
     /// Answers on `listener` for a member whose certificate names `host`.
-    pub fn open(listener: TcpListener, host: &str, tls: &MutualTls) -> io::Result<Self> {
+    pub fn open(
+        listener: TcpListener,
+        host: &str,
+        tls: &MutualTls,
+        calls: mpsc::Sender<Line>,
+    ) -> io::Result<Self> {
         let reservation = TcpSocket::new_v4()?;
         reservation.set_reuseaddr(true)?;
         reservation.bind((Ipv4Addr::LOCALHOST, 0).into())?;
         let inner_address = reservation.local_addr()?;
+        let mut for_lines = tls.server.clone();
+        for_lines.alpn_protocols = vec![lines::PROTOCOL.to_vec()];
         let passage = Arc::new(Passage {
-            acceptor: Arc::new(tls.server.clone()).into(),
+            for_members: tls.server.clone().into(),
+            for_lines: for_lines.into(),
+            calls,
             connector: Arc::new(tls.client.clone()).into(),
             member_name: ServerName::try_from(host.to_owned()).map_err(io::Error::other)?,
             member_address: inner_address,
@@ -137,6 +152,19 @@ impl Passage {
         }
     }
 
+    /// Only a caller that names the lines' protocol is offered it, since TLS refuses one that names
+    /// none of those on offer.
+    async fn accept(&self, socket: TcpStream) -> io::Result<TlsStream<TcpStream>> {
+        let begun = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
+        let is_line = (begun.client_hello().alpn())
+            .is_some_and(|mut names| names.any(|name| name == lines::PROTOCOL));
+        let settings = match is_line {
+            true => &self.for_lines,
+            false => &self.for_members,
+        };
+        begun.into_stream(Arc::clone(settings)).await
+    }
+
     /// Joins one connection from a peer to a new one to the member, until either ends.
     async fn serve(
         &self,
@@ -145,11 +173,15 @@ impl Passage {
     ) -> io::Result<()> {
         socket.set_nodelay(true)?;
         socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(SILENCE_MAX))?;
+        let outer = tokio::select! {
+            accepted = timeout(SILENCE_MAX, self.accept(socket)) => accepted??,
+            _ = evicted => return Err(io::ErrorKind::ConnectionAborted.into()),
+        };
+        if outer.get_ref().1.alpn_protocol() == Some(lines::PROTOCOL) {
+            _ = self.calls.try_send(outer.into());
+            return Ok(());
+        }
         let connect = async {
-            let outer = tokio::select! {
-                accepted = self.acceptor.accept(socket) => accepted?,
-                _ = evicted => return Err(io::ErrorKind::ConnectionAborted.into()),
-            };
             let inner = TcpStream::connect(self.member_address).await?;
             inner.set_nodelay(true)?;
             let inner = self.connector.connect(self.member_name.clone(), inner);

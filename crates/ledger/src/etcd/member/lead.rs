@@ -33,18 +33,26 @@ impl Signals {
     pub async fn hand_over(&self, successor: Option<u8>) -> Option<u8> {
         *locked(&self.handed_over_at) = Some(Instant::now());
         let (client, successor) = (&self.client, successor?);
-        let status = client.ask(self.own, Status {}, ASK_LIMIT).await.ok()?;
+        let leader = self.leading_hub().await?;
+        if usize::from(leader) != self.own + 1 {
+            return Some(leader);
+        }
         let list = client.ask(self.own, MemberList {}, ASK_LIMIT).await.ok()?;
         let mut members = list.members.iter();
-        if status.leader != status.header.member_id {
-            return self.hub_of(members.find(|member| member.id == status.leader)?);
-        }
         let target = members.find(|member| self.hub_of(member) == Some(successor))?;
         let request = MoveLeader {
             target_id: target.id,
         };
         client.ask(self.own, request, ASK_LIMIT).await.ok()?;
         Some(successor)
+    }
+
+    /// The number of the hub whose member leads etcd, as far as this hub's member knows.
+    pub async fn leading_hub(&self) -> Option<u8> {
+        let client = &self.client;
+        let status = client.ask(self.own, Status {}, ASK_LIMIT).await.ok()?;
+        let list = client.ask(self.own, MemberList {}, ASK_LIMIT).await.ok()?;
+        self.hub_of((list.members.iter()).find(|member| member.id == status.leader)?)
     }
 
     fn hub_of(&self, member: &Member) -> Option<u8> {

@@ -27,6 +27,7 @@ mod gate;
 mod generations;
 mod join;
 mod lead;
+mod lines;
 mod lobby;
 mod process;
 mod repeats;
@@ -53,6 +54,7 @@ use crate::stamp;
 use crate::{Address, Error, Member, blocking, majority};
 use gate::Gate;
 use generations::Generations;
+pub(crate) use lines::Line;
 use lobby::{Lobby, Presence};
 use process::{Bootstrap, Exit, Process, Program, listen_ip};
 pub(crate) use signals::Signals;
@@ -120,7 +122,7 @@ impl Supervisor {
         tls::require_name(pem, &settings.members[own].host)?;
         let lobby = Lobby::new(&tls, generations.clone());
         let (addresses, is_warned) = (settings.members.clone(), lobby.is_warned.clone());
-        let signals = Signals::new(client.clone(), own, addresses, is_warned);
+        let signals = Signals::new(client.clone(), own, addresses, &tls, is_warned);
         let supervisor = Self {
             own,
             dir: ledger_dir.join("etcd"),
@@ -189,9 +191,11 @@ impl Supervisor {
         self.check_upgrade().await?;
         self.check_ports().await?;
         let listener = self.bind(self.address().peer_port).await?;
-        let gate = Gate::open(listener, &self.address().host, &self.tls).map_err(|error| {
-            Error::Unavailable(format!("cannot answer at etcd's peer port: {error}"))
-        })?;
+        let calls = self.signals.lines.calls.clone();
+        let gate =
+            Gate::open(listener, &self.address().host, &self.tls, calls).map_err(|error| {
+                Error::Unavailable(format!("cannot answer at etcd's peer port: {error}"))
+            })?;
         let command =
             self.program
                 .command(&self.settings, &self.dir, &bootstrap, gate.inner_address);

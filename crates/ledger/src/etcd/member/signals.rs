@@ -7,6 +7,8 @@ use std::time::{Duration, Instant};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
+use super::lines::Lines;
+use super::tls::MutualTls;
 use super::{ASK_LIMIT, STUCK_AFTER, Supervisor};
 use crate::etcd::client::Client;
 use crate::etcd::wire::Status;
@@ -21,6 +23,7 @@ pub(crate) struct Signals {
     /// This hub's place in `addresses`.
     pub(super) own: usize,
     pub(super) addresses: Vec<Address>,
+    pub lines: Lines,
     /// The member is a voter and has a leader.
     pub(super) has_leader: AtomicBool,
     /// The member is a voter, has a leader, and could be started again.
@@ -48,11 +51,13 @@ impl Signals {
         client: Client,
         own: usize,
         addresses: Vec<Address>,
+        tls: &MutualTls,
         is_warned: Arc<AtomicBool>,
     ) -> Self {
         Self {
             client,
             own,
+            lines: Lines::new(tls, addresses.clone()),
             addresses,
             is_warned,
             has_leader: AtomicBool::default(),
