@@ -174,7 +174,7 @@ impl CatchUp {
                 page: Some(page), ..
             }) => {
                 let store = match &replica.member {
-                    Some(member) => Store::new(Guarded::new(member.local_client(), None)),
+                    Some(member) => Store::new(Guarded::new(member.local_client(), None), 1),
                     None => replica.store.clone(),
                 };
                 let entries = store.open(page).await;

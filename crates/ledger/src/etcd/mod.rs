@@ -15,6 +15,7 @@ mod loan;
 mod loss;
 mod member;
 mod owner;
+mod pace;
 mod parts;
 mod roll;
 mod store;
@@ -195,7 +196,11 @@ impl Etcd {
         let mut workers = JoinSet::new();
         let members = if member.is_some() { hubs.into() } else { 0 };
         let delay = Delay::measure(dir, &client, usize::from(hub - 1), members, &mut workers);
-        let store = Store::new(Guarded::new(client, federation));
+        let parts_max = match member {
+            Some(_) => parts::MEMBER_PARTS_MAX,
+            None => parts::EXTERNAL_PARTS_MAX,
+        };
+        let store = Store::new(Guarded::new(client, federation), parts_max);
         let archive = Arc::new(archive);
         let replica = Arc::new(Replica {
             hub,

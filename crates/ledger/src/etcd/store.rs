@@ -19,14 +19,14 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::time::Instant;
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::owner::Guarded;
-use super::parts::{self, PART_BYTES, Pace};
+use super::pace::PART_BYTES;
+use super::parts::{OLD_PARTS_MAX, Paced};
 use super::wire::{Compare, KeyValue, Op, Txn};
 use crate::archive::{SegmentCopy, Tip};
 use crate::witness::Standing;
@@ -153,11 +153,12 @@ pub(super) enum Swap {
 }
 
 #[derive(Clone)]
-pub(super) struct Store(pub Guarded, Pace);
+pub(super) struct Store(pub Guarded, Paced);
 
 impl Store {
-    pub fn new(client: Guarded) -> Self {
-        Self(client, Pace::default())
+    /// etcd must take requests with `parts_max` parts.
+    pub fn new(client: Guarded, parts_max: usize) -> Self {
+        Self(client.clone(), Paced::new(client, parts_max))
     }
 
     /// Moves the head from `from` to `to`, adding the entry between them if there is one. With a
@@ -170,19 +171,16 @@ impl Store {
         heartbeat: Option<u64>,
     ) -> Result<Swap, Error> {
         let mut success = vec![Op::put(head_key(), encode(&to))];
-        let (Self(client, pace), mut has_parts) = (self, false);
-        if let Some(entry) = entry {
+        let parts = entry.map_or(Vec::new(), |entry| {
             let (payload, parts) = split(part_key(to.length), entry);
-            let touch = Txn {
-                compare: vec![Compare::equal(head_key(), encode(&from))],
-                ..Txn::of([Op::put(head_key(), encode(&from))])
-            };
-            let last_parts = parts::put_first(client, parts, touch, pace).await?;
-            has_parts = !last_parts.is_empty();
-            success.extend(last_parts);
             success.push(Op::put(entry_key(to.length), encode(&(to, payload))));
-        }
-        let mut compare = vec![Compare::equal(head_key(), encode(&from))];
+            parts
+        });
+        let touch = Txn {
+            compare: vec![Compare::equal(head_key(), encode(&from))],
+            ..Txn::of([Op::put(head_key(), encode(&from))])
+        };
+        let mut compare = touch.compare.clone();
         compare.extend(
             heartbeat.map(|revision| Compare::last_written_at(head_key(), revision as i64)),
         );
@@ -191,14 +189,7 @@ impl Store {
             success,
             failure: vec![Op::get(head_key())],
         };
-        let reply = if has_parts {
-            let began_at = Instant::now();
-            let reply = client.call_patiently(swap).await?;
-            pace.measure(began_at, Instant::now());
-            reply
-        } else {
-            client.call(swap).await?
-        };
+        let reply = self.1.write(&parts, &touch, swap).await?;
         Ok(if reply.succeeded {
             Swap::Done(Head {
                 tip: to,
@@ -394,7 +385,10 @@ impl Store {
 
     async fn wrap(&self, prefix: String, bytes: Bytes) -> Result<Payload, Error> {
         let (payload, parts) = split(prefix, bytes);
-        parts::put_all(&self.0, parts).await?;
+        if !parts.is_empty() {
+            let client = Paced::new(self.0.clone(), OLD_PARTS_MAX);
+            (client.write(&parts, &Txn::default(), Txn::default())).await?;
+        }
         Ok(payload)
     }
 

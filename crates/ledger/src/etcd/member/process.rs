@@ -12,6 +12,8 @@ use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
 use tokio::sync::oneshot;
 
 use crate::error::At;
+use crate::etcd::pace::PART_BYTES;
+use crate::etcd::parts::MEMBER_PARTS_MAX;
 use crate::settings::url;
 use crate::{Address, Error, Member, blocking, locked};
 
@@ -110,6 +112,10 @@ impl Program {
             // The default keeps 100,000 requests in memory.
             .arg("--snapshot-count=2000")
             .arg(format!("--quota-backend-bytes={}", 8u64 << 30))
+            .arg(format!(
+                "--max-request-bytes={}",
+                (MEMBER_PARTS_MAX + 1) * PART_BYTES
+            ))
             // The supervisor makes its own checks; etcd's would refuse for 5 s after any
             // reconnection.
             .arg("--strict-reconfig-check=false")
