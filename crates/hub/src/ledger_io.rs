@@ -14,7 +14,7 @@ use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
-use crate::database::StoredState;
+use crate::database::{self, StoredState};
 use crate::input::Input;
 
 /// How often a follower reads. `Ledger` offers no way to wait for a change.
@@ -53,8 +53,24 @@ fn epoch_begun_by(entry: &[u8]) -> Option<u32> {
     epochs.max()
 }
 
-/// The state in the hub's database, if the ledger has the very entries that it was made from.
+/// The state in the hub's database, or else in a copy of another hub's.
 pub(crate) async fn restore(
+    ledger: Arc<dyn Ledger>,
+    data_dir: PathBuf,
+) -> Result<Option<StoredState>, crate::Error> {
+    if let Some(found) = restore_own(Arc::clone(&ledger), data_dir.clone()).await? {
+        return Ok(Some(found));
+    }
+    let first = persist(|| ledger.read(1)).await?;
+    if first.entries.len() as LogIndex == first.length {
+        return Ok(None);
+    }
+    let calls = ledger.call_others().await;
+    Ok(database::copy(ledger, data_dir, calls).await)
+}
+
+/// The state in the hub's database, if the ledger has the very entries that it was made from.
+async fn restore_own(
     ledger: Arc<dyn Ledger>,
     data_dir: PathBuf,
 ) -> Result<Option<StoredState>, crate::Error> {
@@ -228,7 +244,7 @@ async fn touch_until_warned(ledger: &dyn Ledger, length: LogIndex, inputs: &mpsc
     }
 }
 
-async fn persist<T, F: Future<Output = Result<T, Error>>>(
+pub(crate) async fn persist<T, F: Future<Output = Result<T, Error>>>(
     attempt: impl Fn() -> F,
 ) -> Result<T, Error> {
     let mut tries = 0;

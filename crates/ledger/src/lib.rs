@@ -7,6 +7,7 @@
 mod archive;
 pub mod backup;
 mod checked;
+mod conversation;
 mod embedded;
 mod error;
 mod etcd;
@@ -20,7 +21,9 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use tokio::sync::mpsc;
 
+pub use conversation::Conversation;
 use embedded::Embedded;
 pub use error::Error;
 use etcd::Etcd;
@@ -174,6 +177,17 @@ pub trait Ledger: Send + Sync {
 
     /// The most sites that another voting hub reports.
     fn sites_linked_elsewhere(&self) -> u32;
+
+    /// Calls the other hubs that are in reach, on a matter that is not the ledger's. The hub whose line
+    /// is the busiest comes last.
+    async fn call_others(&self) -> Vec<Conversation> {
+        Vec::new()
+    }
+
+    /// Those calls of the other hubs. Only the first to ask gets them.
+    fn take_calls(&self) -> Option<mpsc::Receiver<Conversation>> {
+        None
+    }
 
     /// What the scrub has found in this hub's archive.
     fn integrity(&self) -> Integrity;

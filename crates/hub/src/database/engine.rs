@@ -8,11 +8,11 @@ use std::io;
 use std::io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, MutexGuard, RwLock, mpsc};
+use std::sync::{Arc, Mutex, MutexGuard, RwLock, Weak, mpsc};
 
 use lsm_tree::compaction::Leveled;
 use lsm_tree::config::PinningPolicy;
-use lsm_tree::file::TABLES_FOLDER;
+use lsm_tree::file::{CURRENT_VERSION_FILE, TABLES_FOLDER};
 use lsm_tree::{AbstractTree, AnyIngestion, AnyTree, Cache, Config, SequenceNumberCounter};
 use tamsin_tables::{Batch, Snapshot};
 
@@ -56,6 +56,56 @@ struct Shared {
     folder: Arc<Folder>,
 }
 
+/// A way to an engine's commits that does not keep the engine open.
+#[derive(Clone)]
+pub(super) struct Viewer(Weak<Shared>);
+
+/// All the files of one commit. They stay on the disk for as long as this lives.
+pub(super) struct Commit {
+    pub rows: Arc<TreeSnapshot>,
+    /// The number and the contents of the file that lists them.
+    pub list: (u64, Vec<u8>),
+    /// The contents of the file that names that list.
+    pub current: Vec<u8>,
+}
+
+impl Viewer {
+    /// It holds up no commit and no merge, and looks again if one comes between.
+    pub(super) fn newest(&self) -> io::Result<Commit> {
+        let shared = self.0.upgrade().ok_or(NotFound)?;
+        let (tree, path) = (&shared.tree, shared.folder.path());
+        loop {
+            let number = tree.current_version().id();
+            let rows = TreeSnapshot::new(tree, &shared.folder);
+            let list = fs::read(path.join(format!("v{number}")));
+            let current = fs::read(path.join(CURRENT_VERSION_FILE));
+            if tree.current_version().id() == number {
+                let (list, current) = ((number, list?), current?);
+                return Ok(Commit {
+                    rows,
+                    list,
+                    current,
+                });
+            }
+        }
+    }
+}
+
+/// Makes `path` an empty folder, and locks it.
+pub(super) fn empty(path: &Path) -> io::Result<Arc<Folder>> {
+    fs::create_dir_all(path)?;
+    let folder = Folder::lock(path)?;
+    for entry in fs::read_dir(path)? {
+        let entry = entry?;
+        match entry.file_type()?.is_dir() {
+            true => fs::remove_dir_all(entry.path())?,
+            false => fs::remove_file(entry.path())?,
+        }
+    }
+    File::open(path)?.sync_all()?;
+    Ok(folder)
+}
+
 impl Engine {
     /// Opens the tree in `path`, if there is one.
     pub(super) fn open(path: &Path) -> io::Result<Option<Self>> {
@@ -70,17 +120,7 @@ impl Engine {
 
     /// Makes an empty tree in `path`, in place of whatever is there.
     pub(super) fn create(path: &Path) -> io::Result<Self> {
-        fs::create_dir_all(path)?;
-        let folder = Folder::lock(path)?;
-        for entry in fs::read_dir(path)? {
-            let entry = entry?;
-            match entry.file_type()?.is_dir() {
-                true => fs::remove_dir_all(entry.path())?,
-                false => fs::remove_file(entry.path())?,
-            }
-        }
-        File::open(path)?.sync_all()?;
-        Self::start(folder)
+        Self::start(empty(path)?)
     }
 
     fn start(folder: Arc<Folder>) -> io::Result<Self> {
@@ -125,6 +165,10 @@ impl Engine {
     /// The rows of the last commit.
     pub(super) fn snapshot(&self) -> Arc<dyn Snapshot> {
         locked(&self.shared.newest).clone()
+    }
+
+    pub(super) fn viewer(&self) -> Viewer {
+        Viewer(Arc::downgrade(&self.shared))
     }
 
     /// Says whether the hub is far behind its ledger. Once it is not, the merges that were put off follow.

@@ -2,9 +2,11 @@
 //! a start need not replay them.
 //!
 //! All of it follows from the ledger. A database that is damaged, has another format, or was made from
-//! a history that the ledger does not have is emptied, and the ledger is replayed from its start.
+//! a history that the ledger does not have is emptied. It is then [copied](mod@copy) from another hub,
+//! or the ledger is replayed from its start.
 
 mod checksums;
+mod copy;
 mod engine;
 mod schedule;
 mod snapshot;
@@ -17,12 +19,15 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
+use copy::Lender;
+pub(crate) use copy::copy;
 use engine::Engine;
 use schedule::Schedule;
 use serde::{Deserialize, Serialize};
 use tamsin_ledger::{Fingerprint, Ledger};
 use tamsin_state::State;
-use tamsin_tables::{TableId, Tables};
+use tamsin_tables::{Snapshot, TableId, Tables};
+use tokio::task::JoinSet;
 
 /// To be raised with any change to what [`State`] holds, or to what old entries add up to. Every hub
 /// then replays its whole ledger once, so a release that changes neither leaves it alone.
@@ -63,17 +68,9 @@ impl StoredState {
             return Ok(None);
         };
         let snapshot = engine.snapshot();
-        let Some(root) = snapshot.get(&ROOT_KEY)? else {
+        let Some((header, mut state)) = read_root(&*snapshot)? else {
             return Ok(None);
         };
-        let (header, rest) =
-            postcard::take_from_bytes::<Header>(&root).map_err(io::Error::other)?;
-        if header.format != FORMAT {
-            let found = header.format;
-            let reason = format!("it has format {found}, and this release reads format {FORMAT}");
-            return Err(io::Error::other(reason));
-        }
-        let mut state: State = postcard::from_bytes(rest).map_err(io::Error::other)?;
         tamsin_tables::attach(&mut state, &snapshot)?;
         Ok(Some(Self {
             state,
@@ -82,6 +79,21 @@ impl StoredState {
             engine,
         }))
     }
+}
+
+/// The header, and the state without the rows of its tables.
+fn read_root(snapshot: &dyn Snapshot) -> io::Result<Option<(Header, State)>> {
+    let Some(root) = snapshot.get(&ROOT_KEY)? else {
+        return Ok(None);
+    };
+    let (header, rest) = postcard::take_from_bytes::<Header>(&root).map_err(io::Error::other)?;
+    if header.format != FORMAT {
+        let found = header.format;
+        let reason = format!("it has format {found}, and this release reads format {FORMAT}");
+        return Err(io::Error::other(reason));
+    }
+    let state = postcard::from_bytes(rest).map_err(io::Error::other)?;
+    Ok(Some((header, state)))
 }
 
 fn folder(data_dir: &Path) -> PathBuf {
@@ -97,6 +109,9 @@ pub(crate) struct Database {
     last_table: TableId,
     schedule: Schedule,
     saving: Option<JoinHandle<(Save, io::Result<State>)>>,
+    lender: Arc<Lender>,
+    /// Answers the other hubs.
+    lending: JoinSet<()>,
 }
 
 /// What the thread that saves a state works with.
@@ -116,6 +131,8 @@ impl Database {
             last_table: 0,
             schedule: Schedule::new(),
             saving: None,
+            lender: Arc::default(),
+            lending: JoinSet::new(),
         }
     }
 
@@ -143,11 +160,25 @@ impl Database {
         state_of: fn(&O) -> &State,
         is_replaying: bool,
     ) {
-        if self.saving.as_ref().is_some_and(JoinHandle::is_finished) {
-            self.end_save(owner);
+        if self.saving.as_ref().is_some_and(JoinHandle::is_finished)
+            && let Err(error) = self.end_save(owner)
+        {
+            tracing::warn!(%error, "cannot write to this hub's database, so the changes stay in memory");
+        }
+        if self.lending.is_empty()
+            && let Some(calls) = self.ledger.take_calls()
+        {
+            self.lending
+                .spawn(Arc::clone(&self.lender).answer_all(calls));
         }
         if let Some(engine) = &self.engine {
             engine.set_replaying(is_replaying);
+            if !is_replaying {
+                self.lender.offer(engine.viewer());
+            }
+        }
+        if self.lender.take_wish_to_save() {
+            self.schedule.hurry();
         }
         if self.saving.is_none() && self.schedule.is_due() {
             self.begin_save(owner, state_of, FORMAT);
@@ -186,21 +217,25 @@ impl Database {
         self.saving = Some(thread.expect("a hub cannot run without threads"));
     }
 
-    fn end_save(&mut self, owner: &mut impl Tables) {
+    fn end_save(&mut self, owner: &mut impl Tables) -> io::Result<()> {
         let Some(thread) = self.saving.take() else {
-            return;
+            return Ok(());
         };
-        let (mut save, mut saved) = thread.join().expect("a panic ends the process");
+        let (mut save, saved) = thread.join().expect("a panic ends the process");
         self.engine = save.engine.take();
-        match &mut saved {
-            Ok(saved) => tamsin_tables::adopt(owner, saved),
-            Err(error) => {
-                tracing::warn!(%error, "cannot write to this hub's database, so the changes stay in memory");
-                self.schedule.fail();
+        let (saved, outcome) = match saved {
+            Ok(mut saved) => {
+                tamsin_tables::adopt(owner, &mut saved);
+                (Some(saved), Ok(()))
             }
-        }
+            Err(error) => {
+                self.schedule.fail();
+                (None, Err(error))
+            }
+        };
         // These hold the last references to the frozen rows, which take long to free.
         tokio::task::spawn_blocking(move || drop((save, saved)));
+        outcome
     }
 }
 

@@ -25,6 +25,7 @@ pub(super) struct Schedule {
     counted_at: Duration,
     began_at: Instant,
     interval: Duration,
+    is_hurried: bool,
     failed_at: Option<Instant>,
 }
 
@@ -36,6 +37,7 @@ impl Schedule {
             counted_at: Duration::ZERO,
             began_at: Instant::now(),
             interval: FIRST_INTERVAL,
+            is_hurried: false,
             failed_at: None,
         }
     }
@@ -53,11 +55,17 @@ impl Schedule {
     }
 
     pub(super) fn is_due(&self) -> bool {
-        let is_stale = !self.replay.is_zero() && self.began_at.elapsed() >= self.interval;
+        let is_wanted = self.is_hurried || self.began_at.elapsed() >= self.interval;
+        let is_stale = !self.replay.is_zero() && is_wanted;
         match self.failed_at {
             Some(failed_at) => failed_at.elapsed() >= RETRY_AFTER,
             None => self.is_full() || self.replay >= REPLAY_MAX || is_stale,
         }
+    }
+
+    /// Makes a save due as soon as anything has changed.
+    pub(super) fn hurry(&mut self) {
+        self.is_hurried = true;
     }
 
     pub(super) fn begin_save(&mut self) {

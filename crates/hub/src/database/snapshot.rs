@@ -90,6 +90,27 @@ impl TreeSnapshot {
     pub(super) fn files(&self) -> Vec<SortedFile> {
         self.runs.load().concat()
     }
+
+    /// The rows from `least` to `end`, in order.
+    pub(super) fn rows_from(
+        &self,
+        least: &[u8],
+        end: Bound<Slice>,
+    ) -> impl DoubleEndedIterator<Item = io::Result<InternalValue>> + use<> {
+        let range = (Bound::Included(Slice::from(least)), end);
+        let runs = self.runs.load();
+        let readers = runs.iter().flat_map(|run| {
+            let files = files_from(run, least).iter();
+            let files = files.take_while(|file| {
+                let first = file.metadata.key_range.min();
+                **first <= *least || range.contains(first)
+            });
+            files.map(|file| file.range(range.clone()))
+        });
+        let rows = MvccStream::new(Merger::new(readers.collect()));
+        rows.filter(|row| !row.as_ref().is_ok_and(InternalValue::is_tombstone))
+            .map(|row| row.map_err(into_io_error))
+    }
 }
 
 /// The files of `run` that have keys from `least` on.
@@ -114,20 +135,8 @@ impl Snapshot for TreeSnapshot {
         prefix: &[u8],
     ) -> Box<dyn DoubleEndedIterator<Item = io::Result<RawRow>> + '_> {
         let (_, end) = lsm_tree::range::prefix_to_range(prefix);
-        let range = (Bound::Included(Slice::from(least)), end);
-        let runs = self.runs.load();
-        let readers = runs.iter().flat_map(|run| {
-            let files = files_from(run, least).iter();
-            let files = files.take_while(|file| {
-                let first = file.metadata.key_range.min();
-                **first <= *least || range.contains(first)
-            });
-            files.map(|file| file.range(range.clone()))
-        });
-        let rows = MvccStream::new(Merger::new(readers.collect()));
-        let rows = rows.filter(|row| !row.as_ref().is_ok_and(InternalValue::is_tombstone));
-        Box::new(rows.map(|row| {
-            let row = row.map_err(into_io_error)?;
+        Box::new(self.rows_from(least, end).map(|row| {
+            let row = row?;
             Ok((row.key.user_key.to_vec(), row.value.to_vec()))
         }))
     }

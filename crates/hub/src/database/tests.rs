@@ -12,26 +12,26 @@ use tempfile::TempDir;
 use super::*;
 use crate::ledger_io;
 
-const SITE: SiteId = SiteId(1);
+pub(super) const SITE: SiteId = SiteId(1);
 const PATIENTS_AN_ENTRY: u64 = 40;
 
 /// A hub's ledger, state and database, beside a state that is never saved.
-struct Rig {
+pub(super) struct Rig {
     /// Rigs with different seeds have different patients.
     seed: u8,
-    ledger: Arc<dyn Ledger>,
-    database: Database,
-    state: State,
-    in_memory: State,
-    dir: TempDir,
+    pub ledger: Arc<dyn Ledger>,
+    pub database: Database,
+    pub state: State,
+    pub in_memory: State,
+    pub dir: TempDir,
 }
 
-fn patient(seed: u8, number: u64) -> Pseudonym {
+pub(super) fn patient(seed: u8, number: u64) -> Pseudonym {
     let hash = Digest::of("test", &[&[seed], &number.to_le_bytes()]);
     Pseudonym(*hash.0.first_chunk().unwrap())
 }
 
-fn enrolment(pseudonyms: Vec<Pseudonym>) -> Event {
+pub(super) fn enrolment(pseudonyms: Vec<Pseudonym>) -> Event {
     Event::Enrol {
         site: SITE,
         pseudonyms,
@@ -43,7 +43,7 @@ fn enrolment(pseudonyms: Vec<Pseudonym>) -> Event {
 }
 
 impl Rig {
-    async fn new(seed: u8) -> Self {
+    pub async fn new(seed: u8) -> Self {
         let dir = tempfile::tempdir().unwrap();
         let settings = Settings {
             dir: dir.path().join("ledger"),
@@ -73,7 +73,7 @@ impl Rig {
     }
 
     /// A rig that has saved its state after each of `entries`.
-    async fn saved(seed: u8, entries: u64) -> Self {
+    pub async fn saved(seed: u8, entries: u64) -> Self {
         let mut rig = Self::new(seed).await;
         for _ in 0..entries {
             rig.write_entry().await;
@@ -83,7 +83,7 @@ impl Rig {
     }
 
     /// Enrols new patients, and erases some of those before them.
-    async fn write_entry(&mut self) {
+    pub async fn write_entry(&mut self) {
         let first = self.state.last_index() * PATIENTS_AN_ENTRY;
         let patient = |number| patient(self.seed, number);
         let erased = (first.saturating_sub(PATIENTS_AN_ENTRY)..first).step_by(2);
@@ -100,7 +100,7 @@ impl Rig {
         self.write(events).await;
     }
 
-    async fn write(&mut self, events: Vec<Event>) {
+    pub async fn write(&mut self, events: Vec<Event>) {
         let entry = Entry {
             time_ms: self.state.last_index() * PATIENTS_AN_ENTRY,
             events,
@@ -114,10 +114,10 @@ impl Rig {
             .unwrap();
     }
 
-    fn save(&mut self, format: u32) {
+    pub fn save(&mut self, format: u32) {
         self.database
             .begin_save(&mut self.state, |state| state, format);
-        self.database.end_save(&mut self.state);
+        _ = self.database.end_save(&mut self.state);
     }
 
     /// Closes the database. Returns its hub's folder, and what its state should say.
@@ -130,7 +130,7 @@ impl Rig {
 }
 
 /// All that a state says of its patients and its entries.
-fn answers(state: &State, seed: u8) -> String {
+pub(super) fn answers(state: &State, seed: u8) -> String {
     let (entries, roster) = (state.last_index(), &state.member(SITE).unwrap().roster);
     let patients = (0..(entries + 1) * PATIENTS_AN_ENTRY).map(|number| {
         let patient = patient(seed, number);
@@ -143,7 +143,7 @@ fn answers(state: &State, seed: u8) -> String {
 }
 
 /// The files of the database under `data_dir`, relative to that.
-fn files(data_dir: &Path) -> Vec<PathBuf> {
+pub(super) fn files(data_dir: &Path) -> Vec<PathBuf> {
     let folders = [folder(data_dir), folder(data_dir).join("tables")];
     let entries = folders
         .iter()
@@ -165,7 +165,7 @@ fn copy_database(data_dir: &Path) -> TempDir {
     copy
 }
 
-fn flip_bit(path: &Path, at: u64) {
+pub(super) fn flip_bit(path: &Path, at: u64) {
     let file = fs::File::options()
         .read(true)
         .write(true)
@@ -194,7 +194,7 @@ async fn a_state_and_its_clones_keep_their_answers_through_saves_merges_and_rest
             rig.database
                 .begin_save(&mut rig.state, |state| state, FORMAT);
             rig.write_entry().await;
-            rig.database.end_save(&mut rig.state);
+            rig.database.end_save(&mut rig.state).unwrap();
             clones.push((rig.state.clone(), answers(&rig.in_memory, 0)));
         }
         rig.save(FORMAT);

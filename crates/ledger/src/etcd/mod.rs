@@ -30,14 +30,14 @@ use std::time::Instant;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, mpsc};
 use tokio::task::JoinSet;
 
 use crate::archive::{Archive, Role, Tip};
 use crate::scrub::Scrub;
 use crate::{
-    Address, Delays, Dialect, Error, External, Fingerprint, Integrity, Ledger, Member, OtherHub,
-    Outcome, Page, Tls, WitnessFile, blocking, check_size, locked, majority,
+    Address, Conversation, Delays, Dialect, Error, External, Fingerprint, Integrity, Ledger,
+    Member, OtherHub, Outcome, Page, Tls, WitnessFile, blocking, check_size, locked, majority,
 };
 use absence::Absence;
 use client::Client;
@@ -56,6 +56,8 @@ pub(crate) struct Etcd {
     /// Upkeep, the watch on voters, the scrub, the lender, and the member's supervisor if there is one. Dropping the set
     /// stops them.
     workers: JoinSet<()>,
+    /// See [`Ledger::take_calls`].
+    calls: Mutex<Option<mpsc::Receiver<Conversation>>>,
 }
 
 /// One hub's copy of the log, and its way to etcd.
@@ -218,8 +220,9 @@ impl Etcd {
         workers.spawn(upkeep::run(replica.clone()));
         workers.spawn(roll::watch(replica.clone()));
         workers.spawn(loan::lend(replica.clone()));
+        let (other_matters, calls) = mpsc::channel(hubs.into());
         if let Some(member) = replica.member.clone() {
-            workers.spawn(direct::answer_calls(replica.clone(), member));
+            workers.spawn(direct::answer_calls(replica.clone(), member, other_matters));
         }
         let scrubbed = replica.clone();
         workers.spawn(async move {
@@ -228,7 +231,12 @@ impl Etcd {
                 .run(scrubbed.archive.clone(), &*scrubbed)
                 .await
         });
-        Self { replica, workers }
+        let calls = Mutex::new(Some(calls));
+        Self {
+            replica,
+            workers,
+            calls,
+        }
     }
 }
 
@@ -375,6 +383,17 @@ impl Ledger for Etcd {
 
     fn sites_linked_elsewhere(&self) -> u32 {
         self.replica.view().sites_linked_elsewhere
+    }
+
+    async fn call_others(&self) -> Vec<Conversation> {
+        match &self.replica.member {
+            Some(member) => direct::call_others(&self.replica, member).await,
+            None => Vec::new(),
+        }
+    }
+
+    fn take_calls(&self) -> Option<mpsc::Receiver<Conversation>> {
+        locked(&self.calls).take()
     }
 
     fn integrity(&self) -> Integrity {

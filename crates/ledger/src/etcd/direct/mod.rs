@@ -4,15 +4,16 @@
 //! only if its own archive passes through that tip. So each entry is as well proved on arrival as it is
 //! at that hub, and may be [handed out](super::View::vouched) while the rest is still on its way.
 
-mod messages;
 mod sending;
-mod window;
 
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
+use futures_util::future::join_all;
+use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -20,7 +21,7 @@ use tokio::time::timeout;
 use super::member::Signals;
 use super::{Replica, Vouched};
 use crate::archive::{Archive, Tip};
-use messages::{Messages, Reply, Request};
+use crate::{Conversation, locked};
 pub(super) use sending::answer_calls;
 
 /// So many messages may wait between the line and the disk, at either end.
@@ -28,6 +29,30 @@ const MESSAGES_QUEUED: usize = 16;
 const CALL_PATIENCE: Duration = Duration::from_secs(3);
 /// A hub that had nothing to give is not called again for this long.
 const REST: Duration = Duration::from_secs(30);
+
+/// What a caller says first.
+#[derive(Serialize, Deserialize)]
+enum Opening {
+    Archive(Request),
+    /// See [`Ledger::call_others`](crate::Ledger::call_others).
+    OtherMatter,
+}
+
+/// Asks for the entries from one tip to another. A hub whose archive does not pass through `target`
+/// hangs up.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Request {
+    after: Tip,
+    target: Tip,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Reply {
+    /// The next entries, and the tip that they lead to in the sender's archive.
+    Entries(Vec<Bytes>, Tip),
+    /// The log that leads to the target never had the caller's tip.
+    Diverged,
+}
 
 /// The fetch that is under way, if any, and what came of the earlier ones.
 #[derive(Default)]
@@ -79,10 +104,7 @@ impl Fetcher {
         let Some(member) = replica.member.clone().filter(|_| !peers.is_empty()) else {
             return false;
         };
-        // The leader's line is the busiest, and a hub that is down should not be waited for.
-        let (leader, roll) = (member.leading_hub().await, &replica.roll);
-        let present = BTreeMap::from_iter(crate::locked(roll).present());
-        peers.sort_by_key(|hub| (!present.contains_key(hub), Some(*hub) == leader));
+        rank(replica, &member, &mut peers).await;
         let (replica, hub, after) = (replica.clone(), peers[0], replica.archive.tip());
         self.running.spawn(async move {
             let request = Request { after, target };
@@ -100,6 +122,30 @@ impl Fetcher {
     }
 }
 
+/// Puts the best hub to call first. One that is down should not be waited for, and the leader's line
+/// is the busiest.
+async fn rank(replica: &Replica, member: &Signals, hubs: &mut [u8]) {
+    let leader = member.leading_hub().await;
+    let present = BTreeMap::from_iter(locked(&replica.roll).present());
+    hubs.sort_by_key(|hub| (!present.contains_key(hub), Some(*hub) == leader));
+}
+
+async fn call(member: &Signals, hub: u8, opening: Opening) -> io::Result<Conversation> {
+    let calling = async {
+        let mut call = Conversation::new(member.lines.call(hub).await?);
+        call.say(&opening).await.map(|()| call)
+    };
+    timeout(CALL_PATIENCE, calling).await?
+}
+
+/// See [`Ledger::call_others`](crate::Ledger::call_others).
+pub(super) async fn call_others(replica: &Replica, member: &Signals) -> Vec<Conversation> {
+    let mut hubs = Vec::from_iter((1..=replica.hubs).filter(|&hub| hub != replica.hub));
+    rank(replica, member, &mut hubs).await;
+    let calls = (hubs.into_iter()).map(|hub| call(member, hub, Opening::OtherMatter));
+    join_all(calls).await.into_iter().flatten().collect()
+}
+
 async fn fetch(
     replica: &Replica,
     member: &Signals,
@@ -107,9 +153,7 @@ async fn fetch(
     request: Request,
     is_head: bool,
 ) -> io::Result<Ending> {
-    let mut messages = Messages::new(timeout(CALL_PATIENCE, member.lines.call(hub)).await??);
-    messages.send(&request).await?;
-    messages.finish().await?;
+    let mut messages = call(member, hub, Opening::Archive(request)).await?;
     let (received, mut unarchived) = mpsc::channel(MESSAGES_QUEUED);
     let receiving = async move {
         while let Reply::Entries(entries, to) = messages.receive().await? {

@@ -8,12 +8,11 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::MESSAGES_QUEUED;
-use super::messages::{Messages, Reply, Request};
-use crate::Error;
+use super::{MESSAGES_QUEUED, Opening, Reply, Request};
 use crate::archive::Archive;
 use crate::etcd::Replica;
 use crate::etcd::member::{Line, Signals};
+use crate::{Conversation, Error};
 
 /// A message ends with the first entry that takes it to this many bytes.
 const MESSAGE_BYTES: usize = 256 << 10;
@@ -21,15 +20,19 @@ const MESSAGE_BYTES: usize = 256 << 10;
 const TARGET_PATIENCE: Duration = Duration::from_secs(3);
 const TARGET_POLL: Duration = Duration::from_millis(20);
 
-/// Answers calls, until dropped.
-pub(in crate::etcd) async fn answer_calls(replica: Arc<Replica>, member: Arc<Signals>) {
+/// Answers calls, or passes them on to `other_matters`, until dropped.
+pub(in crate::etcd) async fn answer_calls(
+    replica: Arc<Replica>,
+    member: Arc<Signals>,
+    other_matters: mpsc::Sender<Conversation>,
+) {
     let mut answers = JoinSet::new();
     loop {
         // A hub makes one call at a time, and one that it has given up may linger.
         let has_room = answers.len() < 2 * usize::from(replica.hubs);
         tokio::select! {
             line = member.lines.next_call(), if has_room => {
-                answers.spawn(answer(replica.clone(), line));
+                answers.spawn(answer(replica.clone(), line, other_matters.clone()));
             }
             Some(answered) = answers.join_next() => {
                 if let Ok(Err(error)) = answered {
@@ -40,9 +43,16 @@ pub(in crate::etcd) async fn answer_calls(replica: Arc<Replica>, member: Arc<Sig
     }
 }
 
-async fn answer(replica: Arc<Replica>, line: Line) -> io::Result<()> {
-    let mut messages = Messages::new(line);
-    let request: Request = messages.receive().await?;
+async fn answer(
+    replica: Arc<Replica>,
+    line: Line,
+    other_matters: mpsc::Sender<Conversation>,
+) -> io::Result<()> {
+    let mut messages = Conversation::new(line);
+    let Opening::Archive(request) = messages.receive().await? else {
+        _ = other_matters.try_send(messages);
+        return Ok(());
+    };
     let has_target = async {
         while replica.archive.tip().length < request.target.length {
             sleep(TARGET_POLL).await;

@@ -1,4 +1,4 @@
-//! How much of an archive may be under way to another hub.
+//! How much may be under way to another hub.
 //!
 //! TCP alone would fill the queue before the narrowest link, and every write of the ledger would wait
 //! in that queue. So the receiver confirms each piece, and the sender keeps only as many under way as

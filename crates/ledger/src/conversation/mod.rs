@@ -1,53 +1,49 @@
 //! What two hubs say on a line. Each message is its length and then its body, in pieces. The receiver
 //! confirms each piece with one byte.
 
+mod window;
+
 use std::io;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
 
-use super::window::{PIECE_BYTES, Window};
 use crate::ENTRY_BYTES_MAX;
-use crate::archive::Tip;
-use crate::etcd::member::Line;
+use window::{PIECE_BYTES, Window};
 
 /// A line on which nothing moves for this long is given up.
 const SILENCE_MAX: Duration = Duration::from_secs(10);
 const MESSAGE_BYTES_MAX: usize = 2 * ENTRY_BYTES_MAX;
 
-/// Asks for the entries from one tip to another. A hub whose archive does not pass through `target`
-/// hangs up.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Request {
-    pub after: Tip,
-    pub target: Tip,
-}
+trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 
-#[derive(Serialize, Deserialize)]
-pub(super) enum Reply {
-    /// The next entries, and the tip that they lead to in the sender's archive.
-    Entries(Vec<Bytes>, Tip),
-    /// The log that leads to the target never had the caller's tip.
-    Diverged,
-}
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 
-/// One end of a line. Only one end may have messages under way at a time.
-pub(super) struct Messages {
-    line: Line,
+/// One end of a line between two hubs. The ends take turns, and a turn ends with [`Self::say`] or
+/// [`Self::finish`].
+pub struct Conversation {
+    line: Box<dyn Stream>,
     window: Window,
 }
 
-impl Messages {
-    pub fn new(line: Line) -> Self {
-        let window = Window::new(Instant::now());
+impl Conversation {
+    /// Begins one on `line`.
+    pub fn new(line: impl AsyncRead + AsyncWrite + Send + Unpin + 'static) -> Self {
+        let (line, window) = (Box::new(line), Window::new(Instant::now()));
         Self { line, window }
     }
 
-    pub async fn send(&mut self, message: &impl Serialize) -> io::Result<()> {
+    /// Sends the last message of a turn.
+    pub async fn say(&mut self, message: &(impl Serialize + Sync)) -> io::Result<()> {
+        self.send(message).await?;
+        self.finish().await
+    }
+
+    /// Sends a message, as fast as the line carries it without a queue.
+    pub async fn send(&mut self, message: &(impl Serialize + Sync)) -> io::Result<()> {
         let body = postcard::to_extend(message, Vec::new()).map_err(io::Error::other)?;
         patiently(self.line.write_u32(body.len() as u32)).await?;
         for piece in body.chunks(PIECE_BYTES) {
@@ -74,6 +70,7 @@ impl Messages {
         Ok(())
     }
 
+    /// Waits for the next message.
     pub async fn receive<T: DeserializeOwned>(&mut self) -> io::Result<T> {
         let length = patiently(self.line.read_u32()).await? as usize;
         if length > MESSAGE_BYTES_MAX {
