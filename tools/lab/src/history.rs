@@ -47,16 +47,16 @@ pub struct Args {
     /// Write no history, and only time the certificates, the storm and the digests in a kept folder
     #[arg(long, value_name = "DIR", exclusive = true)]
     again: Option<PathBuf>,
+    /// Give the history to three hubs that are 40 ms apart on 1 Gbit/s, and only time one that has lost its disk. Needs root, and three times the room
+    #[arg(long, conflicts_with = "keep")]
+    emptied_hub: bool,
     #[command(flatten)]
     program: Program,
 }
 
-#[tokio::main]
-pub async fn run(args: Args) -> Result<()> {
+pub fn run(args: Args) -> Result<()> {
     if let Some(dir) = &args.again {
-        let answers = tamsin_history::measure_again(dir).await?;
-        println!("{}", serde_json::to_string_pretty(&answers)?);
-        return Ok(());
+        return report(tamsin_history::measure_again(dir));
     }
     let shape = Shape {
         sites: args.sites,
@@ -68,7 +68,18 @@ pub async fn run(args: Args) -> Result<()> {
         storm: args.storm,
     };
     let program = args.program.find()?;
-    let measuring = tamsin_history::measure(&program, shape, args.keep.as_deref());
+    match args.emptied_hub {
+        true => report(tamsin_history::prepare_emptying(&program, shape)?),
+        false => report(tamsin_history::measure(
+            &program,
+            shape,
+            args.keep.as_deref(),
+        )),
+    }
+}
+
+#[tokio::main]
+async fn report(measuring: impl Future<Output = Result<impl serde::Serialize>>) -> Result<()> {
     let report = unless_interrupted(measuring).await?;
     println!("{}", serde_json::to_string_pretty(&report)?);
     Ok(())

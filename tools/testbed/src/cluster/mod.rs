@@ -89,9 +89,15 @@ impl Cluster {
         program: impl Into<PathBuf>,
         spec: Spec,
     ) -> Result<Self> {
+        let cluster = Self::init_on(network, program, spec)?;
+        cluster.start_all().await?;
+        Ok(cluster)
+    }
+
+    /// Like [`Self::launch_on`], but nothing runs yet.
+    pub fn init_on(network: Network, program: impl Into<PathBuf>, spec: Spec) -> Result<Self> {
         let mut cluster = Self::init(program, spec.with(network.host_flags()))?;
         cluster.network = Some(network);
-        cluster.start_all().await?;
         Ok(cluster)
     }
 
