@@ -58,6 +58,10 @@ impl Client {
         })
     }
 
+    pub fn members(&self) -> usize {
+        self.channels.len()
+    }
+
     pub fn prefer(&self, member: usize) {
         self.preferred.store(member, Ordering::Relaxed);
     }

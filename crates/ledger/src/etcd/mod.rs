@@ -17,6 +17,7 @@ mod member;
 mod owner;
 mod pace;
 mod parts;
+mod quota;
 mod roll;
 mod store;
 mod upkeep;

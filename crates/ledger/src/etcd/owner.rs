@@ -6,10 +6,10 @@
 
 use bytes::Bytes;
 
-use super::Replica;
 use super::client::Client;
 use super::store::{encode, head_key, sound, under};
-use super::wire::{Compact, Compare, KeyValue, Op, Txn, TxnReply};
+use super::wire::{Compact, Compare, KeyValue, Op, Range, Txn, TxnReply};
+use super::{Replica, quota};
 use crate::Error;
 use crate::archive::Tip;
 
@@ -45,7 +45,26 @@ impl Guarded {
 
     /// This cannot be made conditional, so call it only just after a transaction.
     pub async fn compact(&self, revision: i64) -> Result<(), Error> {
-        self.client.ask_preferred(Compact { revision }).await
+        let physical = false;
+        (self.client.ask_preferred(Compact { revision, physical })).await
+    }
+
+    /// See [`quota::make_room`]. A full etcd may refuse even a transaction that only reads.
+    pub async fn make_room(&self) -> Result<(), Error> {
+        if let Some(owner) = &self.owner {
+            let key = owner_key();
+            let named = self
+                .client
+                .call(Range {
+                    key,
+                    ..Range::default()
+                })
+                .await?;
+            if named.kvs.first().is_none_or(|named| named.value != owner) {
+                return Err(unclaimed());
+            }
+        }
+        quota::make_room(&self.client).await
     }
 
     fn guard(&self, mut txn: Txn) -> Txn {

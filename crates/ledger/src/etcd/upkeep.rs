@@ -5,13 +5,12 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use super::Replica;
-use super::absence;
 use super::catch_up::CatchUp;
 use super::lag::Lag;
 use super::loss::{archived_epoch, mark_cut};
 use super::roll::{Heard, SILENCE};
 use super::store::{Epoch, HubStatus, Survey};
+use super::{Replica, absence, quota};
 use crate::archive::{Archive, Tip};
 use crate::witness::Standing;
 use crate::{Error, locked, majority};
@@ -66,6 +65,12 @@ pub(super) async fn run(replica: Arc<Replica>) {
             if complained_at.elapsed() > COMPLAIN_EVERY {
                 tracing::warn!(%error, "cannot keep up with the ledger");
                 complained_at = Instant::now();
+            }
+            if quota::is_full(error) {
+                tracing::warn!("etcd has reached its quota, so this hub makes room in it");
+                if let Err(error) = upkeep.replica.store.0.make_room().await {
+                    tracing::warn!(%error, "cannot make room in etcd");
+                }
             }
             // A lone member still knows what was committed, and the archive may soon be the only
             // copy.

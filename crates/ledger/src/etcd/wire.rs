@@ -21,8 +21,11 @@ macro_rules! calls {
 
 calls! {
     Txn => "KV/Txn" -> TxnReply;
+    Range => "KV/Range" -> RangeReply;
     Compact => "KV/Compact" -> ();
     Status => "Maintenance/Status" -> StatusReply;
+    Defragment => "Maintenance/Defragment" -> ();
+    Alarm => "Maintenance/Alarm" -> AlarmReply;
     MoveLeader => "Maintenance/MoveLeader" -> ();
     MemberList => "Cluster/MemberList" -> MemberListReply;
     MemberAdd => "Cluster/MemberAdd" -> MemberAddReply;
@@ -91,6 +94,20 @@ messages! {
     }
     Compact {
         revision: i64 = (int64, tag = 1),
+        physical: bool = (bool, tag = 2),
+    }
+    Defragment {}
+    Alarm {
+        action: i32 = (int32, tag = 1),
+        member_id: u64 = (uint64, tag = 2),
+        kind: i32 = (int32, tag = 3),
+    }
+    RaisedAlarm {
+        member_id: u64 = (uint64, tag = 1),
+        kind: i32 = (int32, tag = 2),
+    }
+    AlarmReply {
+        alarms: Vec<RaisedAlarm> = (message, repeated, tag = 2),
     }
     Status {}
     StatusReply {
@@ -140,6 +157,18 @@ pub(crate) enum Request {
     Put(Put),
     #[prost(message, tag = 3)]
     DeleteRange(DeleteRange),
+}
+
+impl RaisedAlarm {
+    pub fn lifting_if_for_space(&self) -> Option<Alarm> {
+        const NO_SPACE: i32 = 1;
+        const DEACTIVATE: i32 = 2;
+        (self.kind == NO_SPACE).then_some(Alarm {
+            action: DEACTIVATE,
+            member_id: self.member_id,
+            kind: self.kind,
+        })
+    }
 }
 
 impl Compare {

@@ -241,3 +241,24 @@ async fn a_ledger_is_founded_anew_from_an_archive_that_is_larger_than_etcds_quot
     hubs.start_all().await;
     grow(&hubs, 1, &mut log, "anew", 1).await;
 }
+
+#[tokio::test]
+async fn an_etcd_that_has_reached_its_quota_takes_writes_again_without_an_operator() {
+    let (mut hubs, mut log) = (Hubs::with_external(2).await, Vec::new());
+    grow(&hubs, 0, &mut log, "before", 3).await;
+    hubs.stop_all().await;
+    hubs.stop_external();
+    hubs.start_external_with(&["--quota-backend-bytes=3000000"]);
+    let filler = "x".repeat(100_000);
+    until("etcd raises its alarm", async || {
+        let put = hubs.etcdctl_at(0).args(["put", "filler", &filler]).output();
+        let refusal = String::from_utf8(put.unwrap().stderr).unwrap();
+        refusal.contains("space exceeded").then_some(())
+    })
+    .await;
+    assert!(hubs.etcdctl(&["alarm", "list"]).contains("NOSPACE"));
+
+    hubs.start_all().await;
+    grow(&hubs, 0, &mut log, "after", 3).await;
+    hubs.expect_everywhere(&log).await;
+}
