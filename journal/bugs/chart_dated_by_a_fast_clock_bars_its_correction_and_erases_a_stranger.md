@@ -6,8 +6,11 @@
 
 **The cause.** Only the site's own clock bounded a chart's time.
 
-**The fix.** While the stored time is over five minutes ahead of the hub's clock, an earlier version counts as one that cannot be ordered. It takes numbers away and disputes the traits, which leads to a draft. The hub's clock thus never makes a version count as the later one. Refusing such times was not chosen, since a hub with a slow clock would then refuse every chart.
+**The fix.** If the stored time was over five minutes ahead of the hub's clock when it arrived, an earlier version counts as one that cannot be ordered. It takes numbers away and disputes the traits, which leads to a draft. The hub's clock thus never makes a version count as the later one. Refusing such times was not chosen, since a hub with a slow clock would then refuse every chart.
 
-**The test.** `a_version_that_a_fast_clock_has_dated_keeps_no_correction_out` in the leader's tests.
+**The first fix compared with the present time.** So a correction that was sent only after the wrong time had come was still dropped, and we wrote that nothing then shows the mistake. That was wrong: the evidence has its position in the ledger, which is the hub's time of its arrival.
+A version that changes the traits gets a new position, which would hide the mistake from the next one. So once the wrong time has come, such a version can only dispute a trait, and never add one.
 
-**What it costs.** A correction that is first sent after the wrong time has passed, with a time before it, is still taken for outdated. `crates/hub-rules/tests/leader/chart_versions.rs` has the expected failure.
+**The tests.** `a_version_that_a_fast_clock_has_dated_keeps_no_correction_out` and `a_correction_counts_if_it_is_sent_only_once_a_fast_clocks_time_has_come` in the leader's tests.
+
+**What it costs.** If a hub's clock was slow when a chart arrived, an old file that is sent again can turn that chart's later erasure into a draft. No stored byte changed.

@@ -3,7 +3,7 @@
 //! Only the times that the hospital states order them, and never a hub's clock. A version that
 //! cannot be shown to be later than a dated one may be an old file that is sent again. It may therefore
 //! take numbers and merges away, which only ever turns an erasure into a draft, but brings none back.
-//! The same goes for one that seems older than a version whose time has yet to come.
+//! The same goes for one that seems older than a version whose time had not come when it arrived.
 
 use std::collections::BTreeMap;
 
@@ -50,17 +50,25 @@ pub(super) fn admit(
         }
         return Some(admitted);
     };
-    let is_ahead = |updated_s| u64::from(updated_s) * 1_000 > wall_ms + CLOCK_SLACK_MS;
-    if new.updated_s.is_some()
-        && new.updated_s < known.updated_s
-        && !known.updated_s.is_some_and(is_ahead)
-    {
+    let is_ahead_of = |time_ms: u64| {
+        let is_ahead = |updated_s| u64::from(updated_s) * 1_000 > time_ms + CLOCK_SLACK_MS;
+        known.updated_s.is_some_and(is_ahead)
+    };
+    let is_misdated = is_ahead_of(wall_ms.min(known.position.time_ms()));
+    if new.updated_s.is_some() && new.updated_s < known.updated_s && !is_misdated {
         return None;
     }
+    // A change of the traits gets a new position, which would no longer show that the time was wrong.
+    let disputes_gains = is_misdated && !is_ahead_of(wall_ms) && !is_erased;
     admitted.updated_s = known.updated_s;
     for asserted in std::iter::once(&mut admitted.chart).chain(&mut admitted.others) {
         let before = earlier.get(&asserted.identifier.pseudonym);
         keep_traits(asserted, before, new, known, is_erased);
+        for (tag, known) in asserted.traits.0.iter_mut().zip(known.traits.0) {
+            if disputes_gains && known.is_none() {
+                *tag = tag.and(Some(Traits::disputed(chart)));
+            }
+        }
     }
     Some(admitted)
 }

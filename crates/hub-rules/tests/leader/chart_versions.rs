@@ -116,13 +116,22 @@ fn an_assumed_time_lets_only_a_later_version_add_a_number() {
     }
 }
 
-/// An open bug. By then nothing shows that the first version's time was wrong.
 #[test]
-#[should_panic(expected = "BUG")]
 fn a_correction_counts_if_it_is_sent_only_once_a_fast_clocks_time_has_come() {
-    let mut script = after(&[(Some(3_600), 50, &[1])]);
-    script.wall_ahead_ms = 7_200_000;
-    script.version(2, 1_800, assertion(20, 90, &[2], Relation::Number));
-    script.call(1, Call::erase([id(10)]));
-    assert!(script.fates()[0] == [10], "BUG: the stranger is erased");
+    let wrong = (3_600, 50, 1);
+    let correction = (1_800, 90, 2);
+    let without_birth_date = (3_600, UNSTATED, 1);
+    let cases = [
+        (wrong, vec![correction]),
+        (without_birth_date, vec![(1_000, 50, 1), correction]),
+    ];
+    for ((wrong_s, born, number), late) in cases {
+        let mut script = after(&[(Some(wrong_s), born, &[number])]);
+        script.wall_ahead_ms = 7_200_000;
+        for (time_s, born, number) in late {
+            script.version(2, time_s, assertion(20, born, &[number], Relation::Number));
+        }
+        script.call(1, Call::erase([id(10)]));
+        assert_eq!(script.fates()[0], [10]);
+    }
 }
