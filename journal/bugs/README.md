@@ -8,7 +8,6 @@ These are among the [known issues](../../README.md#known-issues) and the [limits
 
 - [A copy of a site's folder without its data brings back an erased patient's standby](snapshot_or_emptied_copy_brings_back_an_erased_patients_standby.md)
 - [An erased stay is not handed over](erased_stay_is_not_handed_over.md)
-- [The export gives a lost request the case of its repeat](export_gives_a_lost_request_the_case_of_its_repeat.md)
 - [A site that wrote on another machine says that it stored nothing](site_that_wrote_on_another_machine_says_not_found.md)
 - [A successor drops the right copy of a stay](successor_drops_the_right_copy_of_a_stay.md)
 - [A hub that is cut off keeps leasing after it was restored elsewhere](cut_off_hub_keeps_leasing_after_its_restore_elsewhere.md)
@@ -89,6 +88,7 @@ These are among the [known issues](../../README.md#known-issues) and the [limits
 - [An erasure completed while a merged chart waited in a draft](erasure_completes_while_a_merged_chart_waits_in_a_draft.md)
 - [An erasure completed with no draft for a number that the chart had lost](erasure_completes_with_no_draft_for_a_number_that_the_chart_has_lost.md)
 - [An export ordered by patient passed without one of its files](export_by_patient_that_lacks_a_file_passes.md)
+- [The export gave a lost request the case of its repeat](export_gives_a_lost_request_the_case_of_its_repeat.md)
 - [The log of a failed night hid the gap that it left](failed_nights_log_hides_the_gap_in_a_series.md)
 - [A failed sync was merely repeated](failed_sync_is_merely_repeated.md)
 - [Failures passed for "done" or for "nothing there"](failures_pass_for_done_or_absent.md)

@@ -34,8 +34,7 @@ pub fn cause_of(app: &App, status: &ErasureStatus) -> Option<Request> {
         if has_failed { next } else { first }
     })?;
     // The same person may have asked again after the trail had lost their first request.
-    let may_be_repeat =
-        first.requested_at > accepted_at && app.office.may_lack_request(asked_for, accepted_at);
+    let may_be_repeat = (app.office).may_be_repeat(asked_for, accepted_at, first.requested_at);
     (!may_be_repeat).then_some(first)
 }
 

@@ -48,6 +48,8 @@ pub(crate) struct Chronicle {
     is_checked: bool,
     /// Whether the last mark that the ledger showed was stale.
     was_stale: bool,
+    /// How far this site's clock was last seen to be ahead of the ledger's.
+    lead_ms: i64,
 }
 
 impl Chronicle {
@@ -285,6 +287,17 @@ impl Office {
         chronicle.unattributed.contains(&id) || chronicle.gaps.iter().any(is_in_gap)
     }
 
+    /// Whether the first request for `id` that the trail has, which is of the time `asked`, may only repeat
+    /// the one that the ledger has `accepted`. It needs no line from [`Self::lines_for`] to tell.
+    pub fn may_be_repeat(&self, id: Pseudonym, accepted: Timestamp, asked: Timestamp) -> bool {
+        let is_of_a_later_run = || {
+            let chronicle = lock(&self.chronicle);
+            let accepted = Timestamp(accepted.0.saturating_add_signed(chronicle.lead_ms));
+            (chronicle.runs_after(accepted)).is_some_and(|began| began <= asked)
+        };
+        asked > accepted && (self.may_lack_request(id, accepted) || is_of_a_later_run())
+    }
+
     /// What this site was asked to erase under a case reference, whatever its capitals.
     pub fn case(&self, reference: &str) -> Vec<Pseudonym> {
         lock(&self.chronicle).case(reference)
@@ -300,6 +313,7 @@ impl Office {
         label: impl Fn(SiteId) -> String,
         tag_of: impl Fn(&str) -> Tag,
     ) -> Vec<Event> {
+        lock(&self.chronicle).lead_ms = lead_ms;
         let mut lines = BTreeMap::<_, Vec<Pseudonym>>::new();
         let held = items
             .iter()

@@ -136,6 +136,9 @@ fn a_repeat_does_not_stand_in_for_a_lost_request_that_the_ledger_shows_only_afte
             let lines = office.lines_for(site, &[item], 0, |_| String::new(), |_| Tag::default());
             Vec::from_iter(lines.iter().map(|line| line.action))
         };
+        // No answer may take the repeat for the cause while that line is still to come.
+        let is_repeat = |accepted| office.may_be_repeat(patient, accepted, Timestamp(4_000));
+        assert!(is_repeat(Timestamp(2_000)) && !is_repeat(Timestamp(4_001)));
         assert_eq!(lines(2_000), [Action::RequestRecovered]);
         assert_eq!(lines(4_001), []);
     }

@@ -1,9 +1,5 @@
 """A site takes a request under the case `first`, and is then restored together with the hub. During the recovery the officer asks again, under the case `repeat`.
-For under a second after the recovery, the export shows the first request's time under the case `repeat`. It is a race, so this tries five times.
-
-It breaks promises 48 and 65.
-Likely cause: `cause_of` in crates/api/src/askers.rs takes the only line that the trail has until `request_recovered` is written.
-Right: the export waits for that line.
+The export must never show the first request's time under the case `repeat` (promises 48 and 65). That would take a race, so this tries five times.
 
 With `control`, the officer asks again only once the export has been read."""
 
