@@ -408,7 +408,8 @@ def with_standby(federation, tmp_path) -> tuple[Federation, str]:
     (records,) = (tmp_path / "public").glob("site-1.*")
     tamsin("standby", "install", net.folder / SITE, records)
     net.load(SITE, ["a", "b"])
-    eventually((net.folder / SITE / "data/stamp").exists)
+    for stamp in ("data/stamp", "standby-stamp/stamp"):
+        eventually((net.folder / SITE / stamp).exists)
     header, first = records.read_text().splitlines()[:2]
     return net, first.split(",")[header.split(",").index("patient_id")].strip('"')
 
@@ -426,8 +427,10 @@ def test_no_backup_has_a_standby_and_a_restore_says_so(with_standby, shelf) -> N
     assert not standby_answers(net)
 
 
-@pytest.mark.parametrize("is_erased", [True, False])
-def test_the_standby_of_a_copied_folder_is_silent_until_a_hub_clears_it(with_standby, shelf, is_erased) -> None:
+@pytest.mark.parametrize(("is_erased", "has_data"), [(True, True), (True, False), (False, True), (False, False)])
+def test_the_standby_of_a_copied_folder_is_silent_until_a_hub_clears_it(
+    with_standby, shelf, is_erased, has_data
+) -> None:
     net, patient = with_standby
     net.kill(SITE)
     shutil.copytree(folder := net.folder / SITE, shelf / SITE)
@@ -435,7 +438,7 @@ def test_the_standby_of_a_copied_folder_is_silent_until_a_hub_clears_it(with_sta
         net.erase("site-2", [patient], "complete")
     net.kill(HUB)
     shutil.rmtree(folder)
-    shutil.copytree(shelf / SITE, folder)
+    shutil.copytree(shelf / SITE, folder, ignore=None if has_data else shutil.ignore_patterns("data"))
     net.witness(SITE).unlink()
     for _ in ("first start", "restart"):
         assert not standby_answers(net.start(SITE))

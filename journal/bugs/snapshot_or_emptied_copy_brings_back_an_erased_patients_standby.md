@@ -6,8 +6,10 @@
 
 **The cause.** A site doubted its standby only if `data/` had another folder's stamp.
 
-**It is open.** Commit 9c5eab82 had a site also doubt its standby if `data/` had no recovery log. That silenced the standby of every site that has lost its disk, which promise 140 and two fault tests forbid, so we took it back. A stamp on `standby.json` itself would tell a copy from a lost disk.
+**The first fix failed.** Commit 9c5eab82 had a site also doubt its standby if `data/` had no recovery log. That silenced the standby of every site that has lost its disk, which promise 140 and two fault tests forbid, so we took it back.
 
-[The same happens](../../tests/known_bugs/model/snapshot_brings_back_a_removed_standby.py) if the whole machine is booted from a snapshot while no hub can be reached. Nothing tells that from a reboot, after which the standby is needed most. It ends once a hub answers, and the runbook says to remove the standby first.
+**The fix.** The site keeps a stamp beside `standby.json`, and renews it at each start and whenever the standby changes. A lost disk leaves that stamp alone, and no copy can carry it over.
 
-**The test.** The snapshot's script is an expected failure.
+**What is left.** [The same happens](../../tests/known_bugs/model/snapshot_brings_back_a_removed_standby.py) if the whole machine is booted from a snapshot while no hub can be reached. Nothing tells that from a reboot, after which the standby is needed most. It ends once a hub answers, and the runbook says to remove the standby first.
+
+**The tests.** `test_the_standby_of_a_copied_folder_is_silent_until_a_hub_clears_it` in `tests/test_backup_faults.py` failed for a copy without data. The snapshot's script is an expected failure.

@@ -17,6 +17,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use arc_swap::{ArcSwap, ArcSwapOption};
+use tamsin_ledger::{has_copied_stamp, stamp_as_current};
 use tamsin_node::Stamp;
 use tamsin_protocol::{Digest, Pseudonym};
 use tamsin_records::{Batch, Row, Stay};
@@ -33,16 +34,28 @@ const READ_EVERY: Duration = Duration::from_secs(600);
 
 /// Lies beside the standby's file from a start on a copied folder until that standby is checked.
 const UNCHECKED_MARK: &str = "standby-unchecked";
+/// A folder beside the standby's file. Its stamp tells a site that has lost its data from a copy without any.
+const STAMP_FOLDER: &str = "standby-stamp";
 
 /// Returns whether the standby in `folder` may be one that the site has removed since. Call it before the
 /// start takes the stamp from the data folder.
 pub(crate) fn note_if_copied(folder: &Path, data_dir: &Path) -> bool {
     let may_exist = |name| tamsin_files::exists(&folder.join(name)).unwrap_or(true);
-    let is_copy = tamsin_ledger::has_copied_stamp(data_dir) && may_exist(MODEL_FILE);
+    let has_copied = has_copied_stamp(data_dir) || has_copied_stamp(&folder.join(STAMP_FOLDER));
+    let is_copy = has_copied && may_exist(MODEL_FILE);
     if is_copy && let Err(error) = tamsin_files::mark(&folder.join(UNCHECKED_MARK)) {
         tracing::warn!(%error, "cannot note that the standby model is unchecked");
     }
     is_copy || may_exist(UNCHECKED_MARK)
+}
+
+/// Has every earlier copy of the site's folder show that it is one, even if it is written over this.
+fn stamp(folder: &Path) {
+    let folder = folder.join(STAMP_FOLDER);
+    _ = std::fs::create_dir(&folder);
+    if let Err(error) = stamp_as_current(&folder) {
+        tracing::warn!(%error, "cannot stamp the standby model, so a copy of it may go unnoticed");
+    }
 }
 
 /// What a running site knows of its standby.
@@ -122,6 +135,10 @@ impl Post {
                 .filter(|_| is_first && self.unchecked.load().is_some())
             {
                 self.unchecked.store(Some(Arc::new(standby.version())));
+            }
+            let version = |standby: &Option<Arc<Standby>>| standby.as_deref().map(Standby::version);
+            if version(standby) != version(&self.known()) {
+                stamp(folder);
             }
             self.last_sound.store(Some(Arc::new(standby.clone())));
         }
