@@ -9,3 +9,6 @@
 **It is open.** No fix has been tried. The erasure would have to record, for the successor to read, which other copies it left.
 
 **The test.** [Its script](../../tests/known_bugs/stays/successor_drops_the_right_copy_of_a_stay.py) is an expected failure.
+
+**What we weighed, and did not build.** A mark among the erasure's aliases could name the copies that it left. But it would miss a link that comes after the erasure, and would change the stay's certificate.
+The successor could search the predecessor's checksum of the patient for the stay's rows. That needs all of the patient's stays in one load, and the same values as before.
