@@ -1,7 +1,5 @@
 //! What a site may ask of the ledger, and what each call adds to it.
 
-use std::collections::BTreeSet;
-
 use itertools::Itertools;
 use tamsin_protocol::runs::RunNews;
 use tamsin_protocol::trail::Deposit;
@@ -11,12 +9,8 @@ use tamsin_protocol::{
 };
 
 use super::entry_builder::{DeferredReply, EntryBuilder, Outcome, over_quota};
-use super::erasing::LISTINGS_A_DRAFT;
 use super::quota::{Purpose, Quotas};
 use super::recovery::removed_by;
-
-/// One step takes no further order once judging them has read this many pairs.
-const PAIRS_READ_MAX: usize = 400_000;
 
 impl EntryBuilder<'_> {
     pub(super) fn call(
@@ -183,33 +177,11 @@ impl EntryBuilder<'_> {
         id: CallId,
         orders: &[ErasureOrder],
     ) -> DeferredReply {
-        let orders = self.first_step_of(orders);
         let asked = orders.iter().map(|order| order.pseudonym);
         match self.erase(quotas, site, orders) {
             Ok(()) => DeferredReply::Statuses(id, asked.collect()),
             Err(refusal) => DeferredReply::Reply(id, refusal),
         }
-    }
-
-    /// The first of `orders`, as many as have no more identifiers than a call may name. The leader
-    /// renews no lease during a step, and the site cannot know what links add to an unreviewed order.
-    fn first_step_of<'o>(&self, orders: &'o [ErasureOrder]) -> &'o [ErasureOrder] {
-        let (mut reached, mut reviewed) = (BTreeSet::new(), 0);
-        let identities = self.identities();
-        let is_too_much = |order: &ErasureOrder| {
-            let asked = order.pseudonym;
-            reviewed += order.reviewed.as_ref().map_or(0, Vec::len);
-            if reached.insert(asked) && !self.links.is_alone(asked) {
-                let ways = identities.reach(asked).ways_from(asked, |_| true);
-                let person = BTreeSet::from_iter(ways.into_iter().flatten().chain([asked]));
-                // Each chart with one of the person's numbers is looked at, for a draft.
-                reviewed += LISTINGS_A_DRAFT * self.carriers_around(&person);
-                reached.extend(person.into_iter().filter(|_| order.reviewed.is_none()));
-            }
-            reached.len() + reviewed > CALL_PATIENTS_MAX || identities.pairs_read() > PAIRS_READ_MAX
-        };
-        let end = orders.iter().position(is_too_much);
-        &orders[..end.map_or(orders.len(), |end| end.max(1))]
     }
 
     fn permit(&self, quotas: &Quotas, site: SiteId, call: &Call) -> Outcome {

@@ -23,7 +23,7 @@ const RESOLVED_MAX: usize = 4_096;
 /// again.
 const LISTING_BYTES: usize = 32;
 /// A draft's word and remark take about as many bytes as this many listed identifiers.
-pub(super) const LISTINGS_A_DRAFT: usize = 8;
+const LISTINGS_A_DRAFT: usize = 8;
 
 /// Requests that are about to join the entry.
 #[derive(Default)]
@@ -176,8 +176,6 @@ impl EntryBuilder<'_> {
                           removed";
             return Err(Reply::Unavailable(reason.into()));
         }
-        let asked = orders.iter().map(|order| order.pseudonym);
-        self.state.read_ahead(asked);
         let position = self.next_position();
         let erasures = self.state.erasures();
         let written = map_in_parts(orders, |order| erasures.request_for(order.pseudonym));

@@ -9,6 +9,7 @@
 //! batches itself. Only [a touch](Hub::begin_side_touch) may run beside it.
 
 mod asserting;
+mod call_queue;
 mod calls;
 mod chart_versions;
 mod depot;
@@ -33,6 +34,7 @@ mod overlap;
 mod overview;
 mod owed_transfer;
 mod pace;
+mod portions;
 mod questions;
 mod quota;
 mod reach;
@@ -53,7 +55,9 @@ mod slots;
 mod small_histories;
 mod stay_transfer;
 mod trail_checking;
+mod turns;
 mod vacancy;
+mod work;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

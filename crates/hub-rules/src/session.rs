@@ -1,30 +1,24 @@
 //! What the leader keeps for each site that is connected.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use tamsin_protocol::sealing::KeyringTree;
 use tamsin_protocol::trail_check::TrailStanding;
 use tamsin_protocol::{
-    Attestation, Call, CallId, Claim, Hello, Incarnation, LogIndex, MemberReport, Millis,
-    Pseudonym, Query, SignedHead, SiteId, StaysDigest, Unexplained, encoded_bytes,
+    Attestation, Claim, Hello, Incarnation, LogIndex, MemberReport, Millis, Pseudonym, SignedHead,
+    SiteId, StaysDigest, Unexplained, encoded_bytes,
 };
 use tamsin_state::State;
 
+use super::call_queue::Calls;
 use super::output::LinkId;
 use super::owed_transfer::OwedTransfer;
 use super::recovery::Questions;
 use super::roster_transfer::RosterTransfer;
 use super::sent_versions::SentVersions;
 use super::stay_transfer::StayTransfer;
-
-/// A site's calls are turned away once this many wait, or this many bytes of them.
-const QUEUE_CALLS_MAX: usize = 1_024;
-const QUEUE_BYTES_MAX: usize = 16 << 20;
-/// A lookup of more erasures than this is a long one.
-const SHORT_LOOKUP_MAX: usize = 200;
-/// A long lookup is turned away once it has waited as long as a site does.
-const LOOKUP_WAIT_MS: Millis = 8_000;
+use super::turns::Turns;
 
 /// What a site has said ahead of its hello.
 #[derive(Default)]
@@ -50,8 +44,9 @@ pub(super) struct Session {
     pub(super) questions: Questions,
     /// How many long lookups the leader had taken when it last took one of these.
     pub(super) lookup_turn: u64,
-    /// The ledger's length when an entry first had no room for its next bulk call.
-    pub(super) passed_over_at: Option<LogIndex>,
+    pub(super) turns: Turns,
+    /// How many of its lists were cut, with a long rest that has yet to come again.
+    pub(super) cut_lists: usize,
     /// What opens its next offers.
     pub(super) keyring: Option<Arc<KeyringTree>>,
     /// What goes with its next offer.
@@ -95,7 +90,8 @@ impl Session {
             calls: Calls::default(),
             questions: Questions::default(),
             lookup_turn: 0,
-            passed_over_at: None,
+            turns: Turns::default(),
+            cut_lists: 0,
             keyring: None,
             member_report: None,
             versions: SentVersions::default(),
@@ -124,104 +120,5 @@ impl Session {
             && attestation
                 .pseudonyms()
                 .all(|pseudonym| is_owed(pseudonym) && self.attesting.insert((claim, pseudonym)))
-    }
-}
-
-/// One site's calls that wait for an entry, each with its size.
-#[derive(Default)]
-pub(super) struct Calls {
-    queue: VecDeque<(CallId, Call, usize)>,
-    /// How many of the first of those wait for the rows of a long request of links.
-    passed: usize,
-    /// Long lookups, each with when it came. They wait apart, so that they hold up no other call.
-    lookups: VecDeque<(Millis, (CallId, Call, usize))>,
-    bytes: usize,
-}
-
-impl Calls {
-    /// Returns whether there was room.
-    pub(super) fn push(&mut self, now: Millis, id: CallId, call: Call) -> bool {
-        let has_room =
-            self.queue.len() + self.lookups.len() < QUEUE_CALLS_MAX && self.bytes < QUEUE_BYTES_MAX;
-        if has_room {
-            let bytes = match &call {
-                // A list travels in runs, but is held and written order by order.
-                Call::Erase(orders) => encoded_bytes(orders),
-                other => encoded_bytes(other),
-            };
-            self.bytes += bytes;
-            match &call {
-                Call::Query(Query::Erasures { pseudonyms, .. })
-                    if pseudonyms.len() > SHORT_LOOKUP_MAX =>
-                {
-                    self.lookups.push_back((now, (id, call, bytes)));
-                }
-                _ => self.queue.push_back((id, call, bytes)),
-            }
-        }
-        has_room
-    }
-
-    /// Takes the first call that `is_ready`, which is asked once about each until [`Self::rewind`].
-    /// No change of links passes another.
-    pub(super) fn pop(
-        &mut self,
-        mut is_ready: impl FnMut(&Call) -> bool,
-    ) -> Option<(CallId, Call, usize)> {
-        let is_link = |(_, call, _): &(CallId, Call, usize)| matches!(call, Call::Link(_));
-        while let Some(next) = self.queue.get(self.passed) {
-            let would_pass = is_link(next) && self.queue.range(..self.passed).any(is_link);
-            if !would_pass && is_ready(&next.1) {
-                self.bytes -= next.2;
-                return self.queue.remove(self.passed);
-            }
-            self.passed += 1;
-        }
-        None
-    }
-
-    /// The call that [`Self::pop`] would first ask about.
-    pub(super) fn peek(&self) -> Option<&Call> {
-        self.queue.get(self.passed).map(|(_, call, _)| call)
-    }
-
-    /// Gives the calls that were not ready another turn.
-    pub(super) fn rewind(&mut self) {
-        self.passed = 0;
-    }
-
-    pub(super) fn has_erasure(&self) -> bool {
-        let mut calls = self.queue.iter();
-        calls.any(|(_, call, _)| matches!(call, Call::Erase(_)))
-    }
-
-    pub(super) fn are_all_queries(&self) -> bool {
-        let mut calls = self.queue.iter();
-        calls.all(|(_, call, _)| matches!(call, Call::Query(_)))
-    }
-
-    pub(super) fn has_lookup(&self) -> bool {
-        !self.lookups.is_empty()
-    }
-
-    /// Takes the newest. If they come faster than they can be answered, the oldest would always be
-    /// one that its caller has given up.
-    pub(super) fn pop_lookup(&mut self) -> Option<(CallId, Call)> {
-        let (_, (id, call, bytes)) = self.lookups.pop_back()?;
-        self.bytes -= bytes;
-        Some((id, call))
-    }
-
-    /// Takes a long lookup that has waited too long.
-    pub(super) fn pop_stale_lookup(&mut self, now: Millis) -> Option<CallId> {
-        let is_stale = |(at, _): &mut (Millis, _)| now >= *at + LOOKUP_WAIT_MS;
-        let (_, (id, _, bytes)) = self.lookups.pop_front_if(is_stale)?;
-        self.bytes -= bytes;
-        Some(id)
-    }
-
-    /// Whether none waits but long lookups.
-    pub(super) fn is_empty(&self) -> bool {
-        self.queue.is_empty()
     }
 }

@@ -59,6 +59,8 @@ pub enum ToHub {
     Attest(Attestation),
     /// Something that wants a [`Reply`].
     Call(CallId, Call),
+    /// Nobody waits for the reply to this call any more, so the hub may [drop it](Call::may_be_given_up).
+    GiveUp(CallId),
     /// In place of a hello, from a hospital that is not a site yet.
     Apply(Application),
     /// The site has its copies on disk up to here, and asks for the next [`ToSite::Page`].
@@ -132,7 +134,7 @@ impl ToHub {
                 true
             }
             Self::Unexplained(_) | Self::ExpectsStays(_) | Self::MemberReport(_) => true,
-            Self::Trail(_) => true,
+            Self::Trail(_) | Self::GiveUp(_) => true,
             Self::Shelve { .. } | Self::Collect(_) | Self::Missed { .. } => true,
             Self::Holds(_) | Self::Received(_) | Self::Fetch(_) | Self::Pieces(_) => true,
             Self::Ping | Self::Ask { .. } | Self::Renew { .. } | Self::Keys(_) | Self::Call(..) => {
@@ -293,6 +295,11 @@ impl Call {
     /// Erases these persons, with all the identifiers that the ledger has linked to them.
     pub fn erase(pseudonyms: impl IntoIterator<Item = Pseudonym>) -> Self {
         Self::Erase(pseudonyms.into_iter().map(ErasureOrder::from).collect())
+    }
+
+    /// Whether nothing that the site remembers or sends later rests on this call.
+    pub fn may_be_given_up(&self) -> bool {
+        matches!(self, Self::Erase(_) | Self::Query(_))
     }
 
     /// How many patients or links it names, which [`CALL_PATIENTS_MAX`] limits.

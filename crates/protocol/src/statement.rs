@@ -205,12 +205,13 @@ impl Attestation {
     /// The most bytes of purges under one signature.
     pub const BYTES_MAX: usize = 1 << 20;
 
-    /// Divides `purges` into batches of [`Self::BYTES_MAX`] at most.
+    /// Divides `purges` into batches of [`Self::BYTES_MAX`] at most. A hub applies each in one step, so none
+    /// has many patients.
     pub fn batches(purges: Vec<Purge>) -> Vec<Vec<Attested>> {
         // A purge's list and its patients each get a share, so that any purge fits a batch.
         const LIST_BYTES_MAX: usize = Attestation::BYTES_MAX / 2;
-        const PSEUDONYMS_MAX: usize = Attestation::BYTES_MAX / 4 / size_of::<Pseudonym>();
-        let (mut batches, mut room) = (Vec::<Vec<Attested>>::new(), 0);
+        const PSEUDONYMS_MAX: usize = 8_192;
+        let (mut batches, mut room, mut patients) = (Vec::<Vec<Attested>>::new(), 0, 0);
         for Purge {
             pseudonyms,
             retirements,
@@ -226,11 +227,11 @@ impl Attestation {
                     work: work.clone(),
                 };
                 let bytes = encoded_bytes(&purge);
-                if bytes > room {
+                if bytes > room || patients + pseudonyms.len() > PSEUDONYMS_MAX {
                     batches.push(Vec::new());
-                    room = Self::BYTES_MAX;
+                    (room, patients) = (Self::BYTES_MAX, 0);
                 }
-                room -= bytes;
+                (room, patients) = (room - bytes, patients + pseudonyms.len());
                 batches
                     .last_mut()
                     .expect("there is no room without a batch")

@@ -17,8 +17,13 @@ use super::session::{Enrolment, Session};
 const LINGER_MS: Millis = 2_000;
 
 impl Session {
-    /// Sends every client request that this session has not sent yet.
+    /// Sends every client request that this session has not sent yet. The hub first hears which ones were given
+    /// up, since the new calls might pass those in its queue.
     pub(super) fn send_requests(&mut self, core: &mut Core, now: Millis) {
+        let is_given_up = |id: &CallId| !core.requests.contains_key(id);
+        for id in Vec::from_iter(self.unanswered.extract_if(.., is_given_up)) {
+            core.send(ToHub::GiveUp(id));
+        }
         let (mut calls, mut overtaken) = (Vec::new(), Vec::new());
         let known_size = core.memory.head.map_or(0, |signed| signed.head.size);
         for (&id, pending) in core.requests.range_mut(self.requests_sent + 1..) {
@@ -73,6 +78,7 @@ impl Session {
                                   of these patients; see that only one runs, and send the load again";
                     core.finish(id, Outcome::Reply(Reply::Unavailable(reason.into())));
                 }
+                self.unanswered.extend(call.may_be_given_up().then_some(id));
                 core.send(ToHub::Call(id, call));
             }
         }
@@ -128,6 +134,7 @@ impl Session {
     }
 
     pub(super) fn replied(&mut self, core: &mut Core, now: Millis, id: CallId, reply: Reply) {
+        self.unanswered.remove(&id);
         if core.take_unenrolment_reply(now, id, &reply) {
             return;
         }

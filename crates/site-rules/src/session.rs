@@ -1,6 +1,6 @@
 //! One conversation with a leading hub, from its welcome on.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use tamsin_protocol::{
@@ -54,6 +54,8 @@ pub(super) struct Session {
     pub(super) enrolment: Option<Enrolment>,
     /// The newest client request that this session has sent.
     pub(super) requests_sent: CallId,
+    /// The calls among those that may be given up, until they are answered.
+    pub(super) unanswered: BTreeSet<CallId>,
     /// When this session last asked for a lease.
     pub(super) asked_at: Option<Millis>,
     /// The last asking before an operator consented to a recovery. A grant for a later one shows that
@@ -111,6 +113,7 @@ impl Session {
             ends_at: None,
             enrolment: None,
             requests_sent: 0,
+            unanswered: BTreeSet::new(),
             asked_at: None,
             consented_after: None,
             batches: VecDeque::new(),

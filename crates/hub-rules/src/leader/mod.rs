@@ -2,7 +2,6 @@
 //! the `next_entry`, and once that is written, `announce` it and `welcome` the sites that wait.
 
 mod announce;
-mod bulk;
 mod counts;
 mod cut_off_loads;
 mod gathering;
@@ -13,6 +12,7 @@ mod reprieves;
 mod side_touch;
 mod starts;
 mod stopping;
+mod taking_calls;
 mod versions;
 mod welcome;
 
@@ -101,7 +101,7 @@ pub(super) struct LeaderState {
     /// The copies that this halt has taken back. The keepers have much the same, so most that come
     /// later need not be opened.
     taken_back: HashSet<CopyName>,
-    lookups_taken: u64,
+    intake: taking_calls::Intake,
     /// The [`State::common_subjects`] for which the sites have been sent receipts.
     told_subjects: Vec<Subject>,
     built_at: Millis,
@@ -157,7 +157,7 @@ impl LeaderState {
             waiting_counts: Vec::new(),
             naming: Naming::new(&precautions.fail_together),
             taken_back: HashSet::new(),
-            lookups_taken: 0,
+            intake: Default::default(),
             told_subjects: Vec::new(),
             built_at: now,
             was_last_entry_brief: false,

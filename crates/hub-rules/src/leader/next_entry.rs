@@ -2,30 +2,17 @@
 
 use std::collections::BTreeSet;
 
-use itertools::Itertools;
-use tamsin_protocol::sealing::Sampling;
 use tamsin_protocol::trail_check::TrailStanding;
-use tamsin_protocol::{
-    Call, Denial, Event, Incarnation, LogIndex, Millis, PatientLink, Pseudonym, Query, Reply,
-    SealedCopies, SiteId, Wanted,
-};
+use tamsin_protocol::{Denial, Event, Incarnation, Millis};
 use tamsin_state::{STEP_ERASURES, State};
 
 use super::LeaderState;
-use super::bulk::Bulk;
 use crate::entry_builder::{DeferredReply, EntryBuilder, SHARE_BYTES};
 use crate::quota::Purpose;
 use crate::session::Session;
 
 /// A leader writes at least this often, which is how other hubs know that it lives.
 const HEARTBEAT_MS: Millis = 150;
-
-/// One write answers at most this many questions that take a pass over many erasures, or a read of
-/// the disk.
-const SCANS_MAX: usize = 64;
-
-/// One write answers no more lookups once they name this many erasures, at 5 to 10 µs each.
-const STATUSES_MAX: usize = 8_192;
 
 /// One write is followed by no more welcomes once they list this many patients.
 /// A new leader that welcomed everyone at once would miss its heartbeats, and be deposed by a hub
@@ -82,7 +69,7 @@ impl LeaderState {
         entry.may_be_resumed = self.keeping.may_be_resumed(state);
         let trusted = self.is_trusted(state);
         let was_brief = self.was_last_entry_brief;
-        let (mut has_queue, mut is_brief) = (false, false);
+        let (mut has_queue, mut is_brief, mut attested) = (false, false, 0);
         // Nobody is heard before all have shown what they know: one of them may have been removed.
         if !state.is_surveying() {
             if let Some(remark) = state.remark_on_unsourced_links() {
@@ -140,7 +127,7 @@ impl LeaderState {
                     true => ATTESTED_BETWEEN_TURNS_BYTES,
                     false => SHARE_BYTES,
                 };
-                entry.take_up_to(limit_bytes, || self.slots.next_attestation());
+                attested = self.add_attestations(&mut entry, limit_bytes);
             }
             entry.rename_reused_drafts();
             entry.resolve_persons(&mut self.slots.held_back);
@@ -164,7 +151,7 @@ impl LeaderState {
         }
         self.was_last_entry_brief = is_brief;
         if !is_brief {
-            self.add_calls(&mut entry);
+            self.add_calls(&mut entry, attested);
         }
         self.add_lookups(&mut entry);
         if trusted {
@@ -315,82 +302,6 @@ impl LeaderState {
         }
     }
 
-    /// Takes one call from each site in turn, so that one site's storm cannot starve another's
-    /// request.
-    fn add_calls(&mut self, entry: &mut EntryBuilder) {
-        let mut callers: Vec<&mut Session> = self
-            .sessions
-            .values_mut()
-            .filter(|s| !s.calls.is_empty())
-            .collect();
-        // Who goes first changes with each entry, since the last in line may find it full.
-        let first = entry.state.last_index() as usize % callers.len().max(1);
-        callers.rotate_left(first);
-        callers.sort_by_key(|it| it.passed_over_at.unwrap_or(LogIndex::MAX));
-        callers.iter_mut().for_each(|it| it.calls.rewind());
-        let (mut bytes, mut bulk) = (0, Bulk::default());
-        while !callers.is_empty() {
-            callers.retain_mut(|session| {
-                let has_room = !entry.sealed && !entry.long.accepts && bytes < SHARE_BYTES;
-                let has_room = has_room && !bulk.passes_over(session, entry.state.last_index());
-                let is_ready = |call: &Call| entry.make_way_for(call);
-                let Some((id, mut call, call_bytes)) =
-                    has_room.then(|| session.calls.pop(is_ready)).flatten()
-                else {
-                    return false;
-                };
-                bulk.take(entry.state, session, &call);
-                if let Call::RestoreCopies(copies) = &mut call {
-                    copies.retain(|sealed| !self.taken_back.contains(&sealed.name));
-                }
-                if entry.state.is_halted() {
-                    self.left_out.hear_call(session.incarnation.site, &call);
-                    entry.is_all_given_back = self.left_out.has_all_back(entry.state);
-                }
-                bytes += call_bytes + answering_bytes(entry, session.incarnation.site, &call);
-                let reply = entry.call(&mut self.quotas, session.incarnation.site, id, call);
-                for site in entry.trails_ahead.drain(..) {
-                    self.evidence.note_trail_ahead(entry.state, site);
-                }
-                self.taken_back.extend(entry.taken_back.drain(..));
-                for subject in entry.roster_copies.drain(..) {
-                    self.returning_rosters.take_in(entry.state, subject);
-                }
-                self.deferred.push((session.link, reply));
-                true
-            });
-        }
-    }
-
-    /// Takes as many long lookups as one write has time for, from each site in turn. A recovery
-    /// opens every erasure again, so that all clients ask about all of theirs at once.
-    fn add_lookups(&mut self, entry: &mut EntryBuilder) {
-        for session in self.sessions.values_mut() {
-            while let Some(id) = session.calls.pop_stale_lookup(entry.now) {
-                let busy = Reply::Unavailable("the hub is overloaded".into());
-                self.deferred
-                    .push((session.link, DeferredReply::Reply(id, busy)));
-            }
-        }
-        let mut bytes = 0;
-        while !entry.sealed && bytes < SHARE_BYTES {
-            let waiting = self
-                .sessions
-                .values_mut()
-                .filter(|it| it.calls.has_lookup());
-            let Some(session) = waiting.min_by_key(|session| session.lookup_turn) else {
-                return;
-            };
-            self.lookups_taken += 1;
-            session.lookup_turn = self.lookups_taken;
-            let site = session.incarnation.site;
-            let (id, call) = session.calls.pop_lookup().expect("it has one");
-            bytes += answering_bytes(entry, site, &call);
-            let reply = entry.call(&mut self.quotas, site, id, call);
-            self.deferred.push((session.link, reply));
-        }
-    }
-
     /// While one site is down, a survey lasts some seconds, and a queue for welcomes may last
     /// longer. Those who wait must not lose their leases, and nor must those whose welcome is still
     /// on its way, where a grant would cover as much.
@@ -464,56 +375,4 @@ fn take_renewal(state: &State, session: &mut Session) -> Option<DeferredReply> {
         && state.belongs(session.incarnation.site)
         && state.incarnations().contains(&session.incarnation);
     may_renew.then_some(DeferredReply::Renewal(session.incarnation, asked_at))
-}
-
-/// A call may cost more than its own bytes: serving it holds the leader as long as writing about
-/// this much.
-fn answering_bytes(entry: &EntryBuilder, site: SiteId, call: &Call) -> usize {
-    // One identifier stands for its whole person, and may bring back a receipt for each link.
-    let links = |named: &[Pseudonym]| entry.links.links_among(named.iter().copied());
-    let bytes = |links: usize| links * size_of::<PatientLink>();
-    match call {
-        Call::Query(Query::Proof(Wanted::Extract { .. })) => (entry.state)
-            .member(site)
-            .map_or(0, |member| member.roster.len() * size_of::<Pseudonym>()),
-        Call::Query(
-            Query::Backlog
-            | Query::Drafts(_)
-            | Query::LinksOfDraft(_)
-            | Query::ChartAuthors(_)
-            | Query::DraftsFrom(_)
-            | Query::Network
-            | Query::Proposals
-            | Query::Sampling(Sampling::Fetch(_))
-            | Query::Page { .. }
-            | Query::OpenAddenda { .. }
-            | Query::Feed { .. }
-            | Query::Received { .. }
-            | Query::Trail(_)
-            | Query::Runs
-            | Query::Deposits(_)
-            | Query::Contribution(_),
-        ) => SHARE_BYTES / SCANS_MAX,
-        Call::CheckTrail(_) => call.pseudonyms() * (SHARE_BYTES / STATUSES_MAX),
-        Call::Erase(orders) => bytes(links(
-            &orders.iter().map(|order| order.pseudonym).collect_vec(),
-        )),
-        Call::Query(Query::Erasures {
-            pseudonyms: named, ..
-        }) => named.len() * (SHARE_BYTES / STATUSES_MAX) + bytes(links(named)),
-        Call::RestoreLists(_) => call.pseudonyms() * size_of::<tamsin_protocol::ErasureRequest>(),
-        // They are compressed.
-        Call::RestoreCopies(copies) => 4 * SealedCopies::bytes_of(copies),
-        Call::CheckLoad(named) => bytes(links(named)),
-        Call::Query(
-            Query::Holders(named) | Query::FormerHolders(named) | Query::Unclaimed(named),
-        ) => bytes(named.len()),
-        Call::Query(Query::Withdrawn(pairs)) => bytes(pairs.len()),
-        Call::Query(Query::Grounds(pairs)) => bytes(pairs.len() + links(pairs.as_flattened())),
-        Call::Query(
-            Query::Preview(named) | Query::PreviewApprovals(named) | Query::Namesakes(named),
-        ) => bytes(named.len() + links(named)),
-        Call::Link(change) => bytes(call.pseudonyms() + links(&change.pseudonyms())),
-        _ => 0,
-    }
 }

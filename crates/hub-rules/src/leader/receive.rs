@@ -236,10 +236,16 @@ impl LeaderState {
                 }
                 possible
             }
+            ToHub::GiveUp(id) => {
+                session.calls.give_up(id);
+                true
+            }
             ToHub::Call(id, call) => {
                 self.gathering.note_call(now);
                 self.cut_off_loads.note_call(state, site, id, &call);
-                if !session.calls.push(now, id, call) {
+                let is_turned_away = self.turns_away(site, &call);
+                let session = self.sessions.get_mut(&site).expect("it has called");
+                if is_turned_away || !session.calls.push(state, now, site, (id, call)) {
                     let busy = Reply::Unavailable("the hub is overloaded".into());
                     outputs.push(Output::Send(session.link, ToSite::Reply(id, busy)));
                 }

@@ -2,6 +2,7 @@
 
 use tamsin_protocol::*;
 
+use crate::budgets::{erase_all, link_widely};
 use crate::copies::with_two_away;
 use crate::doubts::recovered_without_the_holder;
 use crate::links::{add, by_somebody, linked, withdraw};
@@ -537,15 +538,23 @@ fn a_list_erases_what_the_previews_of_its_ids_showed_in_either_order() {
         (&chain, [10, 20]),
     ];
     for (charts, [one, other]) in cases {
-        for asked in [[one, other].map(id), [other, one].map(id)] {
+        let orders = [[one, other].map(id), [other, one].map(id)];
+        // Between them may stand so many linked patients that the list takes two steps.
+        for (asked, between) in itertools::iproduct!(orders, [0, 12]) {
             let mut script = Script::founded(3);
+            let between = link_widely(&mut script, between);
             for &(chart, born, numbers) in charts {
                 script.chart(chart, born, numbers);
             }
             let previews = script.hub.state().previews(&asked);
             let linked = previews.iter().flat_map(|preview| &preview.linked);
             let shown = Vec::from_iter(linked.map(|(each, _)| each.pseudonym).chain(asked));
-            script.call(1, Call::erase(asked));
+            let calls = erase_all(
+                &mut script,
+                1,
+                [&asked[..1], &between, &asked[1..]].concat(),
+            );
+            assert_eq!(calls > 1, !between.is_empty());
             for number in 0..40 {
                 let is_erased = script.status(id(number)).is_some();
                 assert_eq!(

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tamsin_protocol::CALL_PATIENTS_MAX;
 use tamsin_protocol::*;
 
+use crate::budgets::erase_all;
 use crate::effort::within;
 use crate::links::{add, change, linked, withdraw};
 use crate::script::*;
@@ -79,7 +80,7 @@ fn late_links_to_large_persons_do_not_make_one_entry_too_large() {
     for some in persons.chunks(750) {
         let pairs = some.iter().flat_map(|person| person[1..].windows(2));
         linked(script.call(HOLDER, link(pairs.map(<[_]>::to_vec).collect())));
-        script.call(HOLDER, Call::erase(some.iter().map(|it| it[1])));
+        erase_all(&mut script, HOLDER, some.iter().map(|it| it[1]));
         script.said.clear();
         script.now += DAY_MS;
     }
@@ -88,8 +89,7 @@ fn late_links_to_large_persons_do_not_make_one_entry_too_large() {
         HOLDER,
         link(persons.iter().map(|person| person[..2].to_vec()).collect()),
     ));
-    let late = Call::erase(persons.iter().map(|person| person[0]));
-    (0..2).for_each(|_| _ = script.call(HOLDER, late.clone()));
+    erase_all(&mut script, HOLDER, persons.iter().map(|person| person[0]));
     assert!(
         persons
             .iter()
@@ -124,12 +124,7 @@ fn one_step_erases_no_more_identifiers_than_a_call_may_name() {
         let pairs = some.iter().flat_map(|person| person.windows(2));
         linked(script.call(HOLDER, link(pairs.map(<[_]>::to_vec).collect())));
     }
-    let list = Call::erase(persons.iter().map(|person| person[0]));
-    let Some(Reply::Accepted(first)) = script.call(HOLDER, list) else {
-        panic!("an honest list is refused");
-    };
-    let rest = persons[first.len()..].iter().map(|person| person[0]);
-    script.call(HOLDER, Call::erase(rest));
+    erase_all(&mut script, HOLDER, persons.iter().map(|person| person[0]));
     let state = script.hub.state();
     assert!(
         persons

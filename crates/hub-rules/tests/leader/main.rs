@@ -3,6 +3,7 @@
 
 mod aliases;
 mod approvals;
+mod budgets;
 mod bulk;
 mod causes;
 mod chart_versions;
@@ -75,6 +76,7 @@ mod takeover;
 mod taking_back;
 mod tangles;
 mod trail_checks;
+mod turns;
 mod unreported_losses;
 mod unsearched;
 mod unsourced_links;

@@ -123,10 +123,10 @@ fn one_site_can_bring_a_nations_identifiers_and_requests_and_its_own_patients_in
         commitment: script.commitment(HOLDER, &patients),
         pseudonyms: patients,
     };
-    let erase = Call::erase(persons[..4_000].iter().map(|person| person[1]));
-    for call in [enrol, confirm, erase] {
+    for call in [enrol, confirm] {
         assert!(is_taken(&mut script, call));
     }
+    crate::budgets::erase_all(&mut script, HOLDER, persons[..4_000].iter().map(|it| it[1]));
     assert_eq!(script.hub.state().erasures().all().len(), 12_000);
     assert!(told(&script, HOLDER).is_empty());
 }

@@ -47,7 +47,7 @@ fn mixed_storm() -> (Script, Vec<Vec<Pseudonym>>, Vec<Pseudonym>) {
     for some in linked.chunks(500) {
         script.call(BYSTANDER, change(LinkAction::Add, some));
     }
-    script.call(BYSTANDER, Call::erase(persons.iter().map(|ids| ids[0])));
+    crate::budgets::erase_all(&mut script, BYSTANDER, persons.iter().map(|ids| ids[0]));
     (script, persons, held)
 }
 

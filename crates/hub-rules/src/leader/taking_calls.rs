@@ -1,0 +1,281 @@
+//! Which of the waiting calls and attestations go into an entry, within [the budgets of a step](crate::work).
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use tamsin_protocol::{CALL_PATIENTS_MAX, Call, Event, Reply, SiteId};
+
+use super::LeaderState;
+use crate::call_queue::Waiting;
+use crate::entry_builder::{DeferredReply, EntryBuilder, SHARE_BYTES};
+use crate::portions::Portion;
+use crate::session::Session;
+use crate::turns::{Clocks, Rank};
+use crate::work::{Lane, SHORT_CALL_WORK, SHORT_CALLS_WORK, STEP_WORK, Work, work_of_attestation};
+
+/// A long list is turned away if it would wait for the work of this many of the longest. Its site then hears so
+/// at once, and not when its time is up. A hospital's own lists count twice, so that it cannot fill the line.
+const LISTS_AHEAD_MAX: usize = 16;
+
+/// What one step leaves for the next to go by.
+#[derive(Default)]
+pub(super) struct Intake {
+    clocks: Clocks,
+    lookups_taken: u64,
+    /// Whether the last entry had much work of long calls.
+    was_long: bool,
+    /// Whether its attestations left no room for a long call.
+    owes_long_call: bool,
+}
+
+/// One pass over the waiting calls.
+struct Round {
+    lane: Lane,
+    /// It takes calls only of hospitals that have a short erasure waiting.
+    is_for_erasures: bool,
+    spent: Work,
+    /// Whether its next call is taken however much is spent.
+    is_owed: bool,
+    /// Whether a call has found no room.
+    is_full: bool,
+    /// Whether it has taken an erasure.
+    has_erasure: bool,
+}
+
+impl Round {
+    fn of(lane: Lane) -> Self {
+        Self {
+            lane,
+            is_for_erasures: false,
+            spent: 0,
+            is_owed: false,
+            is_full: false,
+            has_erasure: false,
+        }
+    }
+
+    /// A call that is more than the budget goes into a round that has taken little.
+    fn has_room_for(&self, work: Work) -> bool {
+        match self.lane {
+            Lane::Short => self.spent < SHORT_CALLS_WORK,
+            _ => self.is_owed || self.spent <= STEP_WORK / 8 || self.spent + work <= STEP_WORK,
+        }
+    }
+
+    /// Short calls may also use what long ones leave.
+    fn wants(&self, waiting: &Waiting) -> bool {
+        let lane = waiting.lane();
+        lane == self.lane || (lane, self.lane) == (Lane::Short, Lane::Long)
+    }
+
+    /// The rank of the next call of `session`, and its place in the queue.
+    fn next_of(&self, clocks: &Clocks, session: &mut Session) -> Option<(Rank, usize)> {
+        if self.is_for_erasures && session.calls.short_erasures() == 0 {
+            return None;
+        }
+        let place = session.calls.find(|waiting| self.wants(waiting));
+        let work = place.map(|place| session.calls.at(place).work);
+        session.turns.rank(clocks, self.lane, work).zip(place)
+    }
+}
+
+impl LeaderState {
+    /// Whether `call` is a long list that could not begin in time. The rest of one that was cut always may.
+    pub(super) fn turns_away(&mut self, site: SiteId, call: &Call) -> bool {
+        let session = self.sessions.get_mut(&site).expect("it has called");
+        if !matches!(call, Call::Erase(orders) if orders.len() > SHORT_CALL_WORK) {
+            return false;
+        } else if let Some(others) = session.cut_lists.checked_sub(1) {
+            session.cut_lists = others;
+            return false;
+        }
+        let all = self.sessions.values().chain([&self.sessions[&site]]);
+        let lists = all.flat_map(|session| session.calls.erasures());
+        let work = lists.map(|waiting| waiting.work.min(STEP_WORK));
+        work.sum::<Work>() >= LISTS_AHEAD_MAX * CALL_PATIENTS_MAX
+    }
+
+    /// Takes attestations up to `limit_bytes`, and returns their work. They take turns with long calls.
+    pub(super) fn add_attestations(
+        &mut self,
+        entry: &mut EntryBuilder,
+        limit_bytes: usize,
+    ) -> Work {
+        let limit = match self.intake.owes_long_call {
+            true => SHORT_CALL_WORK,
+            false => STEP_WORK,
+        };
+        let (state, mut spent) = (entry.state, 0);
+        entry.take_up_to(limit_bytes, || {
+            let event = (spent < limit).then(|| self.slots.next_attestation())??;
+            if let Event::Attest { attestation, .. } = &event {
+                spent += work_of_attestation(state, attestation);
+            }
+            Some(event)
+        });
+        spent
+    }
+
+    /// Takes the calls that there is room for beside attestations of so much work.
+    pub(super) fn add_calls(&mut self, entry: &mut EntryBuilder, attested: Work) {
+        self.sessions.values_mut().for_each(|it| it.calls.rewind());
+        let (mut short, mut bytes) = (Round::of(Lane::Short), 0);
+        self.take_calls(entry, &mut short, &mut bytes);
+
+        let mut long = Round {
+            spent: attested,
+            is_owed: self.intake.owes_long_call,
+            ..Round::of(Lane::Long)
+        };
+        // An erasure that has waited for one long step does not wait for a second.
+        if !(self.intake.was_long && short.has_erasure) {
+            self.take_calls(entry, &mut long, &mut bytes);
+            self.intake.owes_long_call = long.is_full && long.spent == attested;
+        }
+        self.intake.was_long = long.spent - attested > STEP_WORK / 2;
+        // Nor does it wait for the turn of its own hospital's load, which it may not pass.
+        let mut ahead = Round {
+            is_for_erasures: true,
+            ..Round::of(Lane::Long)
+        };
+        self.take_calls(entry, &mut ahead, &mut bytes);
+        self.take_calls(entry, &mut short, &mut bytes);
+
+        for lane in [Lane::Questions, Lane::Following] {
+            self.take_calls(entry, &mut Round::of(lane), &mut 0);
+        }
+    }
+
+    /// Takes calls from the hospitals in turn, until one finds no room. `bytes` counts their sizes.
+    fn take_calls(&mut self, entry: &mut EntryBuilder, round: &mut Round, bytes: &mut usize) {
+        let mut line = BinaryHeap::new();
+        for (&site, session) in &mut self.sessions {
+            let next = round.next_of(&self.intake.clocks, session);
+            line.extend(next.map(|(rank, place)| Reverse((rank, site, place))));
+        }
+        while let Some(Reverse((_, site, place))) = line.pop() {
+            if entry.sealed || entry.long.accepts || *bytes >= SHARE_BYTES {
+                return;
+            }
+            let session = self.sessions.get_mut(&site).expect("it has a call");
+            let waiting = session.calls.at(place);
+            if !round.has_room_for(waiting.work) {
+                round.is_full = true;
+                return;
+            }
+            waiting.awaits_rows = !entry.make_way_for(&waiting.call);
+            if !waiting.awaits_rows {
+                let portion = measure(entry, waiting, round.lane);
+                if !round.wants(waiting) {
+                    round.spent += SHORT_CALL_WORK;
+                } else if round.has_room_for(waiting.work) {
+                    let waiting = session.calls.take(place);
+                    (session.turns).take(&mut self.intake.clocks, round.lane, waiting.work);
+                    (round.spent, round.is_owed) = (round.spent + waiting.work, false);
+                    round.has_erasure |= portion.is_some();
+                    *bytes += waiting.bytes;
+                    self.add_call(entry, site, waiting, portion);
+                }
+            }
+            let session = self.sessions.get_mut(&site).expect("it had a call");
+            let next = round.next_of(&self.intake.clocks, session);
+            line.extend(next.map(|(rank, place)| Reverse((rank, site, place))));
+        }
+    }
+
+    fn add_call(
+        &mut self,
+        entry: &mut EntryBuilder,
+        site: SiteId,
+        Waiting { id, mut call, .. }: Waiting,
+        portion: Option<Portion>,
+    ) {
+        let session = self.sessions.get_mut(&site).expect("it had a call");
+        let link = session.link;
+        match (&mut call, &portion) {
+            (Call::Erase(orders), Some(portion)) => {
+                session.cut_lists += usize::from(orders.len() - portion.first > SHORT_CALL_WORK);
+                portion.cut(orders);
+            }
+            (Call::RestoreCopies(copies), _) => {
+                copies.retain(|sealed| !self.taken_back.contains(&sealed.name));
+            }
+            _ => {}
+        }
+        if entry.state.is_halted() {
+            self.left_out.hear_call(site, &call);
+            entry.is_all_given_back = self.left_out.has_all_back(entry.state);
+        }
+        let mut reply = entry.call(&mut self.quotas, site, id, call);
+        if let (DeferredReply::Statuses(_, asked), Some(portion)) = (&mut reply, portion) {
+            asked.truncate(portion.first);
+        }
+        for site in entry.trails_ahead.drain(..) {
+            self.evidence.note_trail_ahead(entry.state, site);
+        }
+        self.taken_back.extend(entry.taken_back.drain(..));
+        for subject in entry.roster_copies.drain(..) {
+            self.returning_rosters.take_in(entry.state, subject);
+        }
+        self.deferred.push((link, reply));
+    }
+
+    /// Takes as many long lookups as one write has time for, from each site in turn. A recovery
+    /// opens every erasure again, so that all clients ask about all of theirs at once.
+    pub(super) fn add_lookups(&mut self, entry: &mut EntryBuilder) {
+        for session in self.sessions.values_mut() {
+            while let Some(id) = session.calls.pop_stale_lookup(entry.now) {
+                let busy = Reply::Unavailable("the hub is overloaded".into());
+                self.deferred
+                    .push((session.link, DeferredReply::Reply(id, busy)));
+            }
+        }
+        let mut spent = 0;
+        while !entry.sealed && spent < STEP_WORK {
+            let waiting = self
+                .sessions
+                .values_mut()
+                .filter(|it| it.calls.has_lookup());
+            let Some(session) = waiting.min_by_key(|session| session.lookup_turn) else {
+                return;
+            };
+            self.intake.lookups_taken += 1;
+            session.lookup_turn = self.intake.lookups_taken;
+            let site = session.incarnation.site;
+            let Waiting { id, call, work, .. } = session.calls.pop_lookup().expect("it has one");
+            // One that uses up the budget by its size need not have its rows read here.
+            spent += work;
+            if spent < STEP_WORK {
+                spent += entry.work_of_links(&call);
+            }
+            let reply = entry.call(&mut self.quotas, site, id, call);
+            self.deferred.push((session.link, reply));
+        }
+    }
+}
+
+/// Reads the rows of a call, and notes how much work it is. Of a list, returns what a step can take in `lane`.
+fn measure(entry: &EntryBuilder, waiting: &mut Waiting, lane: Lane) -> Option<Portion> {
+    match &waiting.call {
+        // It is refused unread.
+        call if call.pseudonyms() > CALL_PATIENTS_MAX => None,
+        Call::Erase(orders) => {
+            let limit = match lane {
+                Lane::Short => SHORT_CALL_WORK,
+                _ => STEP_WORK,
+            };
+            let portion = entry.portion_of(orders, limit);
+            // A list that is cut is long, whatever its first portion is.
+            waiting.work = match portion.first < orders.len() {
+                true => portion.work.max(SHORT_CALL_WORK + 1),
+                false => portion.work.max(waiting.least_work.min(limit)),
+            };
+            Some(portion)
+        }
+        call => {
+            entry.read_ahead_for(call);
+            waiting.work = waiting.least_work + entry.work_of_links(call);
+            None
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! How much of a list one step takes. Its site cannot know what links add, and sends the rest again.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
+
+use tamsin_protocol::{ErasureOrder, Pseudonym};
+use tamsin_state::Identities;
+
+use super::entry_builder::EntryBuilder;
+use super::work::{LINKED_WORK, PAIR_WORK, Work, least_work_of_order};
+
+/// Judging reads so many pairs for one unit of work.
+const PAIRS_READ: usize = 6;
+/// The rows of so many orders are read side by side at first, and then those of as many as are likely to fit.
+const FIRST_READ_ORDERS: usize = 4_096;
+
+/// Later orders are looked for among this many identifiers around an order's own.
+const AROUND_MAX: usize = 1_024;
+
+/// The orders of a list that go into one step.
+#[derive(Default)]
+pub(super) struct Portion {
+    /// How many from the beginning. The reply has only these.
+    pub(super) first: usize,
+    /// The places of later orders that share links or numbers with those. In a step of their own they would be
+    /// judged after those erasures, so that the order of a list would decide who is erased.
+    pub(super) later: BTreeSet<usize>,
+    pub(super) work: Work,
+}
+
+impl Portion {
+    pub(super) fn cut(&self, orders: &mut Vec<ErasureOrder>) {
+        let mut places = 0..;
+        orders.retain(|_| {
+            (places.next()).is_some_and(|place| place < self.first || self.later.contains(&place))
+        });
+    }
+}
+
+/// Counts the work of orders for linked identifiers.
+struct Tally<'a> {
+    entry: &'a EntryBuilder<'a>,
+    identities: Identities<'a>,
+    reached: HashSet<Pseudonym>,
+    searched: HashSet<Pseudonym>,
+}
+
+impl Tally<'_> {
+    /// What an order for `asked` adds.
+    fn add(&mut self, asked: Pseudonym) -> Work {
+        let links = &self.entry.links;
+        // Only numbers can lead one identifier of a person further than another.
+        if self.reached.contains(&asked) && !links.may_have_numbers() {
+            return 0;
+        }
+        let read_before = self.identities.pairs_read();
+        let ways = self.identities.reach(asked).ways_from(asked, |_| true);
+        let person = BTreeSet::from_iter(ways.into_iter().flatten().chain([asked]));
+        let mut work = (self.identities.pairs_read() - read_before) / PAIRS_READ;
+        let news = person.iter().filter(|&&id| self.reached.insert(id)).count();
+        if news > 0 {
+            // Each chart with one of the person's numbers is looked at, for a draft.
+            work += (news + self.entry.carriers_around(&person)) * LINKED_WORK;
+            work += links.links_among(person.into_iter()) * PAIR_WORK;
+        }
+        work
+    }
+
+    /// The identifiers that links and numbers connect with `asked`, unless they were found before. Without
+    /// numbers, an erasure has no bearing on whom a later one reaches.
+    fn around(&mut self, asked: Pseudonym) -> Vec<Pseudonym> {
+        let links = &self.entry.links;
+        let is_new = links.may_have_numbers() && self.searched.insert(asked);
+        let (mut found, mut next) = (Vec::from_iter(is_new.then_some(asked)), 0);
+        while let Some(&from) = found.get(next).filter(|_| found.len() < AROUND_MAX) {
+            let others = links.neighbours(from).take(AROUND_MAX);
+            found.extend(others.filter(|&id| self.searched.insert(id)));
+            next += 1;
+        }
+        found
+    }
+}
+
+impl EntryBuilder<'_> {
+    /// As many of `orders` as are no more work than `limit`, and at least one.
+    pub(super) fn portion_of(&self, orders: &[ErasureOrder], limit: Work) -> Portion {
+        let mut tally = Tally {
+            entry: self,
+            identities: self.identities(),
+            reached: HashSet::new(),
+            searched: HashSet::new(),
+        };
+        let (mut portion, mut are_linked, mut places) = (Portion::default(), Vec::new(), None);
+        for (place, order) in orders.iter().enumerate() {
+            if place == are_linked.len() {
+                let count = match portion.work {
+                    0 => FIRST_READ_ORDERS,
+                    work => FIRST_READ_ORDERS.max(place * limit.saturating_sub(work) / work),
+                };
+                are_linked.extend(self.are_linked(&orders[place..orders.len().min(place + count)]));
+            }
+            if portion.later.remove(&place) {
+                portion.first += 1;
+                continue;
+            }
+            let (mut work, mut later) = (least_work_of_order(order), Vec::new());
+            if are_linked[place] {
+                let around = tally.around(order.pseudonym);
+                work += around.len() + tally.add(order.pseudonym);
+                let place_of = |id| {
+                    places
+                        .get_or_insert_with(|| places_in(orders))
+                        .get(id)
+                        .copied()
+                };
+                for other in around.iter().filter_map(place_of).filter(|&it| it > place) {
+                    if work <= limit {
+                        let order = &orders[other];
+                        work += least_work_of_order(order) + tally.add(order.pseudonym);
+                        later.push(other);
+                    }
+                }
+            }
+            if place > 0 && portion.work + work > limit {
+                break;
+            }
+            portion.first += 1;
+            portion.later.extend(later);
+            portion.work += work;
+        }
+        portion
+    }
+
+    fn are_linked(&self, orders: &[ErasureOrder]) -> Vec<bool> {
+        self.state.read_ahead(orders.iter().map(|it| it.pseudonym));
+        let is_linked = |order: &ErasureOrder| !self.links.is_alone(order.pseudonym);
+        orders.iter().map(is_linked).collect()
+    }
+}
+
+/// The first order for each identifier. An approval is left out, since a refusal names it by its place.
+fn places_in(orders: &[ErasureOrder]) -> HashMap<Pseudonym, usize> {
+    let all = orders.iter().enumerate().rev();
+    let plain = all.filter(|(_, order)| order.approves.is_none());
+    plain.map(|(place, it)| (it.pseudonym, place)).collect()
+}

@@ -1,0 +1,166 @@
+//! What the leader may do in one step, in which it builds an entry, applies it and answers.
+//!
+//! It grants no lease and hears no call meanwhile. So each kind of work has a [`Lane`] with a budget, and
+//! what does not fit waits for the next step.
+
+use tamsin_protocol::sealing::Sampling;
+use tamsin_protocol::{
+    Attestation, Call, ErasureOrder, LinkAction, Pseudonym, Query, SealedCopies, SiteId, Wanted,
+};
+use tamsin_state::State;
+
+use super::entry_builder::EntryBuilder;
+
+/// Counted in requests for patients who have no links. Each takes a step a few microseconds.
+pub type Work = usize;
+
+/// The budget for long work. The longest list fits into it, unless links make it longer.
+pub const STEP_WORK: Work = 1 << 16;
+/// A call is short if it is no more work than this.
+pub(super) const SHORT_CALL_WORK: Work = 1 << 10;
+/// The budget for short calls.
+pub(super) const SHORT_CALLS_WORK: Work = STEP_WORK / 4;
+
+const CALL_WORK: Work = 8;
+/// The rows, the request, the receipts and the copies of an identifier that has links.
+pub(super) const LINKED_WORK: Work = 8;
+/// The rows and the receipts of a link.
+pub(super) const PAIR_WORK: Work = 3;
+const ENROLMENT_WORK: Work = 2;
+pub(super) const STATUS_WORK: Work = 8;
+/// A question that takes a pass over many erasures, or a read of the disk.
+const SCAN_WORK: Work = STEP_WORK / 64;
+/// Writing so many bytes to the ledger is one unit of work.
+const WRITTEN_BYTES: usize = 64;
+/// So is opening so many bytes of compressed copies, and putting back what they have.
+const COPIED_BYTES: usize = 8;
+
+/// A hub has the rows of about this many of the newest erasures in memory.
+const RECENT_ERASURES: usize = 1 << 17;
+/// Attesting an erasure whose rows must be read from the disk.
+const OLD_ATTESTATION_WORK: Work = 4;
+
+/// The calls that share a budget, so that no other kind can keep them waiting.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Lane {
+    /// Single erasures, small loads, deposits, and whatever else is soon done.
+    Short,
+    /// Lists, large loads, and what a recovery gives back. Attestations have the same budget.
+    Long,
+    /// Long questions that a client waits for.
+    Questions,
+    /// The questions with which each site follows the ledger, and that it asks after every storm.
+    Following,
+}
+
+impl Lane {
+    pub(super) const COUNT: usize = 4;
+
+    pub(super) fn of(call: &Call, work: Work) -> Self {
+        match call {
+            Call::Query(Query::Trail(_)) => Self::Following,
+            Call::Query(_) if work >= SCAN_WORK => Self::Questions,
+            // An acknowledgement waits for it.
+            Call::Deposit(_) => Self::Short,
+            _ if work <= SHORT_CALL_WORK => Self::Short,
+            _ => Self::Long,
+        }
+    }
+}
+
+/// The work that a call of so many `bytes` is at least. This reads no row.
+pub(super) fn least_work(state: &State, site: SiteId, call: &Call, bytes: usize) -> Work {
+    let named = call.pseudonyms();
+    let work = match call {
+        Call::Query(Query::Proof(Wanted::Extract { .. })) => {
+            state.member(site).map_or(0, |it| it.roster.len() / 2)
+        }
+        Call::Query(
+            Query::Backlog
+            | Query::Drafts(_)
+            | Query::LinksOfDraft(_)
+            | Query::ChartAuthors(_)
+            | Query::DraftsFrom(_)
+            | Query::Network
+            | Query::Proposals
+            | Query::Sampling(Sampling::Fetch(_))
+            | Query::Page { .. }
+            | Query::OpenAddenda { .. }
+            | Query::Feed { .. }
+            | Query::Received { .. }
+            | Query::Trail(_)
+            | Query::Deposits(_)
+            | Query::Contribution(_),
+        ) => SCAN_WORK,
+        Call::Query(Query::Erasures { .. }) | Call::CheckTrail(_) => named * STATUS_WORK,
+        Call::Query(_) | Call::Link(_) => named * PAIR_WORK,
+        Call::Enrol { .. } => named * ENROLMENT_WORK,
+        Call::RestoreCopies(copies) => SealedCopies::bytes_of(copies) / COPIED_BYTES,
+        Call::Erase(orders) => orders.iter().map(least_work_of_order).sum(),
+        _ => named,
+    };
+    work.max(bytes / WRITTEN_BYTES).max(CALL_WORK)
+}
+
+pub(super) fn least_work_of_order(order: &ErasureOrder) -> Work {
+    1 + (order.identifiers() - 1) * LINKED_WORK
+}
+
+/// What it takes to apply `attestation`, and to give the keepers the completions that follow.
+pub(super) fn work_of_attestation(state: &State, attestation: &Attestation) -> Work {
+    let (erasures, all) = (state.erasures(), state.erasures().all());
+    let last_old = all.len().checked_sub(RECENT_ERASURES + 1);
+    let is_old = |pseudonym: &Pseudonym| {
+        let both = last_old.and_then(|index| Some((erasures.get(*pseudonym)?, all.at(index).1)));
+        both.is_some_and(|(erasure, last_old)| erasure.accepted < last_old.accepted)
+    };
+    let of_purge = |pseudonyms: &[Pseudonym]| match pseudonyms.first().is_some_and(is_old) {
+        true => pseudonyms.len() * OLD_ATTESTATION_WORK,
+        false => pseudonyms.len().div_ceil(2),
+    };
+    let purges = attestation.purges.iter();
+    purges.map(|purge| of_purge(&purge.pseudonyms)).sum()
+}
+
+impl EntryBuilder<'_> {
+    /// What links add to the [least work](least_work) of a call that is no list. One identifier stands for its
+    /// whole person, and may bring back a receipt for each link.
+    pub(super) fn work_of_links(&self, call: &Call) -> Work {
+        let links = |named: &[Pseudonym]| self.links.links_among(named.iter().copied());
+        let pairs = match call {
+            Call::Query(
+                Query::Erasures {
+                    pseudonyms: named, ..
+                }
+                | Query::Preview(named)
+                | Query::PreviewApprovals(named)
+                | Query::Namesakes(named),
+            )
+            | Call::CheckLoad(named) => links(named),
+            Call::Query(Query::Grounds(pairs)) => links(pairs.as_flattened()),
+            Call::Link(change) => links(&change.pseudonyms()),
+            _ => 0,
+        };
+        pairs * PAIR_WORK
+    }
+
+    /// Reads side by side the rows by which `call` will be judged.
+    pub(super) fn read_ahead_for(&self, call: &Call) {
+        let state = self.state;
+        match call {
+            Call::Enrol { pseudonyms, .. } | Call::CheckLoad(pseudonyms) => {
+                state.read_ends_ahead(pseudonyms.iter().copied());
+            }
+            Call::Link(change) => match &change.action {
+                LinkAction::Add(lists)
+                | LinkAction::AddForErasure(lists)
+                | LinkAction::Restore(lists)
+                | LinkAction::Long(_, lists)
+                | LinkAction::Withdraw(lists) => state.read_lists_ahead(lists),
+                LinkAction::Assert(_) => state.read_ahead(change.pseudonyms().into_iter()),
+                LinkAction::Cancel(_) | LinkAction::Report(..) => {}
+            },
+            _ => {}
+        }
+    }
+}

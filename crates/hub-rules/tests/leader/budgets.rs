@@ -1,0 +1,106 @@
+//! No list and no holder's return makes one step of the leader long.
+
+use tamsin_protocol::*;
+
+use crate::links::{change, linked};
+use crate::list_receipts::patients;
+use crate::script::*;
+use crate::turns::send;
+
+/// Sends the rest of a list again until all is accepted, as a site does. Returns how many calls that took.
+pub fn erase_all(
+    script: &mut Script,
+    site: u16,
+    list: impl IntoIterator<Item = Pseudonym>,
+) -> usize {
+    let (mut rest, mut calls) = (Vec::from_iter(list), 0);
+    while !rest.is_empty() {
+        match script.call(site, Call::erase(rest.clone())) {
+            Some(Reply::Accepted(first)) => {
+                _ = rest.drain(..first.of_accepted(&rest).unwrap().len())
+            }
+            other => panic!("{other:?}"),
+        }
+        calls += 1;
+    }
+    calls
+}
+
+/// Links so many persons who have the most identifiers that one may, and returns the first of each.
+pub fn link_widely(script: &mut Script, count: usize) -> Vec<Pseudonym> {
+    let ids = patients(0..count * PERSON_IDENTIFIERS_MAX);
+    let persons = Vec::from_iter(ids.chunks(PERSON_IDENTIFIERS_MAX).map(<[_]>::to_vec));
+    for some in persons.chunks(10) {
+        linked(script.call(HOLDER, change(LinkAction::Add, some)));
+    }
+    Vec::from_iter(persons.iter().map(|ids| ids[0]))
+}
+
+#[test]
+fn no_step_makes_many_receipts_for_widely_linked_patients_nor_does_a_repeat() {
+    let mut script = Script::founded(2);
+    let list = link_widely(&mut script, 40);
+    for _ in 0..2 {
+        script.said.clear();
+        erase_all(&mut script, BYSTANDER, list.clone());
+        let is_reply = |said: &(u16, ToSite)| matches!(said.1, ToSite::Reply(..));
+        let count = |said: &(u16, ToSite)| match &said.1 {
+            ToSite::Receipts(receipts) => receipts.len(),
+            _ => 0,
+        };
+        let steps = script.said.split(is_reply);
+        let receipts = Vec::from_iter(steps.map(|said| said.iter().map(count).sum::<usize>()));
+        assert!(receipts.iter().sum::<usize>() >= 40 * 2_016);
+        assert!(
+            receipts.iter().all(|&count| count <= 25_000),
+            "{receipts:?}"
+        );
+    }
+    let erased = script.hub.state().erasures().all().len();
+    assert_eq!(erased, 40 * PERSON_IDENTIFIERS_MAX);
+}
+
+#[test]
+fn a_holder_that_returns_attests_in_short_steps_and_a_list_gets_its_turn_between_them() {
+    const HELD: usize = 50_000;
+    let (mut script, held) = (Script::founded(2), patients(0..HELD));
+    let enrol = Call::Enrol {
+        commitment: script.commitment(HOLDER, &held),
+        pseudonyms: held.clone(),
+    };
+    script.call(HOLDER, enrol);
+    // Its erasures are old by the time that it is back.
+    for first in (0..4).map(|number| number * HELD) {
+        let calls = erase_all(&mut script, BYSTANDER, patients(first..first + HELD));
+        assert_eq!(calls, 1);
+    }
+    let purge = Purge {
+        pseudonyms: held,
+        retirements: Vec::new(),
+    };
+    for purges in Attestation::batches(vec![purge]) {
+        let mut message = script.attestation(HOLDER, purges);
+        if let ToHub::Attest(attestation) = &mut message {
+            attestation.claim = Claim::Purged;
+        }
+        script.hub.receive(script.now, HOLDER.into(), message);
+    }
+    let list = Call::erase(patients(4 * HELD..5 * HELD));
+    send(&mut script, BYSTANDER, 0, list);
+    script.entries.clear();
+    script.write_all();
+    let attested = Vec::from_iter(script.entries.iter().map(|entry| {
+        let counts = entry.events.iter().map(|event| match event {
+            Event::Attest { attestation, .. } => attestation.pseudonyms().count(),
+            _ => 0,
+        });
+        counts.sum::<usize>()
+    }));
+    assert_eq!(attested.iter().sum::<usize>(), HELD);
+    assert!(
+        attested.iter().all(|&count| count <= 20_000),
+        "{attested:?}"
+    );
+    let erases = |event: &Event| matches!(event, Event::Erase { .. });
+    assert!(script.entries[1].events.iter().any(erases) && attested[2] > 0);
+}
