@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use tamsin_protocol::{Call, CallId, Millis, Query, SiteId, encoded_bytes};
 use tamsin_state::State;
 
-use super::work::{Lane, Work, least_work};
+use super::work::{Budget, Lane, Work, least_work};
 
 /// A site's calls are turned away once this many wait, or this many bytes of them.
 const QUEUE_CALLS_MAX: usize = 1_024;
@@ -23,15 +23,12 @@ pub(super) struct Waiting {
     pub(super) least_work: Work,
     /// As far as the leader knows, which is only the least until it has read the call's rows.
     pub(super) work: Work,
+    pub(super) lane: Lane,
     /// Whether it waits for the rows of a long request of links, and so misses this entry.
     pub(super) awaits_rows: bool,
 }
 
 impl Waiting {
-    pub(super) fn lane(&self) -> Lane {
-        Lane::of(&self.call, self.work)
-    }
-
     /// Whether the site's later calls must stay behind it. A load's calls rest on each other, and a mark or a
     /// deposit of the trail vouches for the loads, links and decisions ahead of it.
     fn keeps_its_place(&self) -> bool {
@@ -52,6 +49,7 @@ impl Calls {
     pub(super) fn push(
         &mut self,
         state: &State,
+        budget: Budget,
         now: Millis,
         site: SiteId,
         (id, call): (CallId, Call),
@@ -68,8 +66,9 @@ impl Calls {
         self.bytes += bytes;
         let is_long_lookup = matches!(call, Call::Query(Query::Erasures { .. }))
             && call.pseudonyms() > SHORT_LOOKUP_MAX;
-        let work = least_work(state, site, &call, bytes);
+        let work = least_work(state, site, &call, bytes).max(budget.call());
         let waiting = Waiting {
+            lane: budget.lane_of(&call, work),
             id,
             call,
             bytes,
@@ -139,9 +138,7 @@ impl Calls {
     }
 
     pub(super) fn short_erasures(&self) -> usize {
-        self.erasures()
-            .filter(|it| it.lane() == Lane::Short)
-            .count()
+        self.erasures().filter(|it| it.lane == Lane::Short).count()
     }
 
     pub(super) fn are_all_queries(&self) -> bool {

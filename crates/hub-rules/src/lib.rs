@@ -84,6 +84,7 @@ use tamsin_protocol::{
 use tamsin_state::{State, quorum_of};
 use tamsin_tables::tables;
 use vacancy::{Stopping, Vacancy};
+pub use work::Budget;
 
 /// A follower that sees the heartbeat change this often under one settled leader knows that the
 /// ledger was not just restored. One change proves nothing: it may be a lagging member catching up
@@ -118,6 +119,7 @@ pub struct Hub {
     /// See [`Hub::note_pause`].
     woke_at: Option<Millis>,
     precautions: Precautions,
+    budget: Budget,
     listing: Listing,
     /// See [`Hub::vouch`].
     vouched_to: LogIndex,
@@ -160,6 +162,7 @@ impl Hub {
             is_doubting: false,
             woke_at: None,
             precautions: Precautions::default(),
+            budget: Budget::DEFAULT,
             vouched_to: 0,
             heartbeats_seen: 0,
             links: BTreeMap::new(),
@@ -204,6 +207,11 @@ impl Hub {
         if let Role::Leading(leader) = &mut self.role {
             leader.keeping.continuity.note_pause(now);
         }
+    }
+
+    /// Has a few patients fill a step, as a simulation needs. Call it before the first [`Hub::next_write`].
+    pub fn work_within(&mut self, budget: Budget) {
+        self.budget = budget;
     }
 
     /// Takes the operators' choices. Call it before the first [`Hub::next_write`].
@@ -599,6 +607,7 @@ impl Hub {
             self.outputs.extend(self.links.keys().map(greet));
             let mut leader = LeaderState::new(&self.state, now, &self.settings, &self.precautions);
             leader.listing = self.listing;
+            leader.budget = self.budget;
             let quiet_ms = self.witnessed.then_some(quiet_ms);
             leader.slots.inherit(&self.state, now, quiet_ms);
             let (timers, sightings) = (&mut leader.slots.reprieves, self.sightings.clone());

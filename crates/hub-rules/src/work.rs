@@ -11,25 +11,51 @@ use tamsin_state::State;
 
 use super::entry_builder::EntryBuilder;
 
-/// Counted in requests for patients who have no links. Each takes a step a few microseconds.
-pub type Work = usize;
+/// One unit takes a step a few microseconds.
+pub(super) type Work = usize;
 
-/// The budget for long work. The longest list fits into it, unless links make it longer.
-pub const STEP_WORK: Work = 1 << 16;
-/// A call is short if it is no more work than this.
-pub(super) const SHORT_CALL_WORK: Work = 1 << 10;
-/// The budget for short calls.
-pub(super) const SHORT_CALLS_WORK: Work = STEP_WORK / 4;
+/// How much one step of the leader takes on. It is counted in requests for patients who have no links.
+#[derive(Clone, Copy)]
+pub struct Budget {
+    /// For long calls and attestations together. Short calls have a quarter of that besides.
+    pub step: Work,
+    /// A call is short if it is no more work than this.
+    pub short_call: Work,
+}
 
-const CALL_WORK: Work = 8;
+impl Budget {
+    /// The longest list fits into one step, unless links make it longer.
+    pub const DEFAULT: Self = Self {
+        step: 1 << 16,
+        short_call: 1 << 10,
+    };
+
+    /// The lane of a call that is so much `work`.
+    pub(super) fn lane_of(self, call: &Call, work: Work) -> Lane {
+        match call {
+            Call::Query(Query::Trail(_)) => Lane::Following,
+            Call::Query(_) if work >= self.short_call => Lane::Questions,
+            // An acknowledgement waits for it.
+            Call::Deposit(_) => Lane::Short,
+            _ if work <= self.short_call => Lane::Short,
+            _ => Lane::Long,
+        }
+    }
+
+    /// What any call takes.
+    pub(super) fn call(self) -> Work {
+        self.short_call.div_ceil(128)
+    }
+}
+
 /// The rows, the request, the receipts and the copies of an identifier that has links.
 pub(super) const LINKED_WORK: Work = 8;
 /// The rows and the receipts of a link.
 pub(super) const PAIR_WORK: Work = 3;
 const ENROLMENT_WORK: Work = 2;
-pub(super) const STATUS_WORK: Work = 8;
+const STATUS_WORK: Work = 8;
 /// A question that takes a pass over many erasures, or a read of the disk.
-const SCAN_WORK: Work = STEP_WORK / 64;
+const SCAN_WORK: Work = 1 << 10;
 /// Writing so many bytes to the ledger is one unit of work.
 const WRITTEN_BYTES: usize = 64;
 /// So is opening so many bytes of compressed copies, and putting back what they have.
@@ -55,17 +81,6 @@ pub(super) enum Lane {
 
 impl Lane {
     pub(super) const COUNT: usize = 4;
-
-    pub(super) fn of(call: &Call, work: Work) -> Self {
-        match call {
-            Call::Query(Query::Trail(_)) => Self::Following,
-            Call::Query(_) if work >= SCAN_WORK => Self::Questions,
-            // An acknowledgement waits for it.
-            Call::Deposit(_) => Self::Short,
-            _ if work <= SHORT_CALL_WORK => Self::Short,
-            _ => Self::Long,
-        }
-    }
 }
 
 /// The work that a call of so many `bytes` is at least. This reads no row.
@@ -99,7 +114,7 @@ pub(super) fn least_work(state: &State, site: SiteId, call: &Call, bytes: usize)
         Call::Erase(orders) => orders.iter().map(least_work_of_order).sum(),
         _ => named,
     };
-    work.max(bytes / WRITTEN_BYTES).max(CALL_WORK)
+    work.max(bytes / WRITTEN_BYTES)
 }
 
 pub(super) fn least_work_of_order(order: &ErasureOrder) -> Work {

@@ -80,6 +80,7 @@ impl HubProcess {
             may_have_run_before: env.oracle.rolled_back,
             ..Precautions::default()
         });
+        hub.work_within(crate::budgets::of(&env.scenario));
         hub.list_covers_from(env.scenario.lists_covers.then_some(0));
         if std::mem::take(&mut env.is_resumed[usize::from(index) - 1]) {
             (0..16).for_each(|heartbeat| hub.observe(env.clock(process.node), &[], heartbeat));
@@ -171,6 +172,7 @@ impl HubProcess {
             self.hub.vouch(log_index);
         }
         if let Some(write) = self.hub.next_write(now, env.now + env.wall_offset_ms) {
+            crate::budgets::check(env, &write);
             let attempt = env.serial();
             env.oracle.is_resumed_unaware &= !std::mem::take(&mut self.has_met_witness);
             if self.hub.begin_side_touch() {

@@ -9,6 +9,7 @@
 //!
 //! A seed decides the scenario and every event in it, so it replays a failure exactly.
 
+mod budgets;
 mod charts;
 mod chronology;
 mod completions;
@@ -64,6 +65,8 @@ pub struct Counts {
     pub steps: u64,
     /// Simulated time.
     pub simulated_ms: u64,
+    /// Lists of which a step took only the beginning.
+    pub cut_lists: u64,
     /// Faults injected.
     pub faults: u64,
     /// Times that a hub took the lead.
@@ -152,6 +155,7 @@ impl std::ops::AddAssign for Counts {
     fn add_assign(&mut self, other: Self) {
         self.steps += other.steps;
         self.simulated_ms += other.simulated_ms;
+        self.cut_lists += other.cut_lists;
         self.faults += other.faults;
         self.takeovers += other.takeovers;
         self.recoveries += other.recoveries;

@@ -61,6 +61,8 @@ pub struct Scenario {
     pub narrow: bool,
     /// Whether many requests are lists, in any order and with patients named twice. No seed has this by itself.
     pub lists: bool,
+    /// Whether a few patients fill a step of the leader. No seed has this by itself.
+    pub tight: bool,
     /// Whether every version lists its covers, as only a large federation's would.
     pub lists_covers: bool,
     /// A disk write or a prediction.
@@ -121,6 +123,7 @@ impl Scenario {
             latency_ms: dice.pick(&[2, 40, 150]),
             narrow: false,
             lists: false,
+            tight: false,
             lists_covers: false,
             brief_work_ms: dice.pick(&[2, 50, 1_500]),
             training_ms: dice.pick(&[10, 500, 3_000, 14_000]),

@@ -438,8 +438,14 @@ impl SiteProcess {
                 env.oracle.answerable[self.index] |= patients;
                 disk.acknowledged |= patients;
             }
-            (Some(Waiting::Erasure(orders, before)), Outcome::Reply(Reply::Accepted(statuses))) => {
+            (
+                Some(Waiting::Erasure(mut orders, before)),
+                Outcome::Reply(Reply::Accepted(statuses)),
+            ) => {
                 env.oracle.persons.settle(site_id(self.index), &orders);
+                if let Some(rest) = crate::budgets::rest_of(env, &mut orders, statuses.len()) {
+                    self.submit(env, rest);
+                }
                 let pseudonyms = Vec::from_iter(orders.iter().map(|order| order.pseudonym));
                 env.oracle
                     .acknowledged(pseudonyms.iter().copied().collect(), disk);

@@ -254,6 +254,31 @@ fn lists_that_name_patients_twice_keep_every_promise_through_crashes_and_lost_le
 }
 
 #[test]
+fn calls_that_wait_their_turns_and_lists_that_are_cut_keep_every_promise() {
+    let mut counts = Counts::default();
+    for first in [
+        0,
+        10_000,
+        FIRST_KEEPERS_SEED,
+        FIRST_CHARTS_SEED,
+        FIRST_STAYS_SEED,
+    ] {
+        for seed in first..first + 60 {
+            let scenario = Scenario {
+                lists: true,
+                tight: true,
+                ..Scenario::of(seed)
+            };
+            counts += run(scenario, None).unwrap_or_else(|failure| panic!("{failure}"));
+        }
+    }
+    assert!(
+        counts.cut_lists > 80 && counts.recoveries > 20,
+        "{counts:?}"
+    );
+}
+
+#[test]
 fn covers_that_are_collected_from_the_other_hubs_keep_every_promise() {
     let mut counts = run_all(FIRST_SHELVES_SEED..FIRST_SHELVES_SEED + 2_000);
     for first in [FIRST_KEEPERS_SEED, FIRST_LEASES_SEED, FIRST_REPRIEVES_SEED] {

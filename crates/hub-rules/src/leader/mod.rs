@@ -45,6 +45,7 @@ use super::roster_snapshot::RosterSnapshots;
 use super::session::{Preamble, Session};
 use super::settings::{GRACE_MS, Settings};
 use super::slots::Slots;
+use super::work::Budget;
 
 /// A write that has just succeeded.
 pub(super) struct Written<'a> {
@@ -101,6 +102,7 @@ pub(super) struct LeaderState {
     /// The copies that this halt has taken back. The keepers have much the same, so most that come
     /// later need not be opened.
     taken_back: HashSet<CopyName>,
+    pub(super) budget: Budget,
     intake: taking_calls::Intake,
     /// The [`State::common_subjects`] for which the sites have been sent receipts.
     told_subjects: Vec<Subject>,
@@ -157,6 +159,7 @@ impl LeaderState {
             waiting_counts: Vec::new(),
             naming: Naming::new(&precautions.fail_together),
             taken_back: HashSet::new(),
+            budget: Budget::DEFAULT,
             intake: Default::default(),
             told_subjects: Vec::new(),
             built_at: now,

@@ -245,7 +245,11 @@ impl LeaderState {
                 self.cut_off_loads.note_call(state, site, id, &call);
                 let is_turned_away = self.turns_away(site, &call);
                 let session = self.sessions.get_mut(&site).expect("it has called");
-                if is_turned_away || !session.calls.push(state, now, site, (id, call)) {
+                if is_turned_away
+                    || !session
+                        .calls
+                        .push(state, self.budget, now, site, (id, call))
+                {
                     let busy = Reply::Unavailable("the hub is overloaded".into());
                     outputs.push(Output::Send(session.link, ToSite::Reply(id, busy)));
                 }

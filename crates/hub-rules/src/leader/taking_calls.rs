@@ -11,7 +11,7 @@ use crate::entry_builder::{DeferredReply, EntryBuilder, SHARE_BYTES};
 use crate::portions::Portion;
 use crate::session::Session;
 use crate::turns::{Clocks, Rank};
-use crate::work::{Lane, SHORT_CALL_WORK, SHORT_CALLS_WORK, STEP_WORK, Work, work_of_attestation};
+use crate::work::{Budget, Lane, Work, work_of_attestation};
 
 /// A long list is turned away if it would wait for the work of this many of the longest. Its site then hears so
 /// at once, and not when its time is up. A hospital's own lists count twice, so that it cannot fill the line.
@@ -30,6 +30,7 @@ pub(super) struct Intake {
 
 /// One pass over the waiting calls.
 struct Round {
+    budget: Budget,
     lane: Lane,
     /// It takes calls only of hospitals that have a short erasure waiting.
     is_for_erasures: bool,
@@ -43,8 +44,9 @@ struct Round {
 }
 
 impl Round {
-    fn of(lane: Lane) -> Self {
+    fn of(budget: Budget, lane: Lane) -> Self {
         Self {
+            budget,
             lane,
             is_for_erasures: false,
             spent: 0,
@@ -56,15 +58,16 @@ impl Round {
 
     /// A call that is more than the budget goes into a round that has taken little.
     fn has_room_for(&self, work: Work) -> bool {
+        let (spent, step) = (self.spent, self.budget.step);
         match self.lane {
-            Lane::Short => self.spent < SHORT_CALLS_WORK,
-            _ => self.is_owed || self.spent <= STEP_WORK / 8 || self.spent + work <= STEP_WORK,
+            Lane::Short => spent < step / 4,
+            _ => self.is_owed || spent <= step / 8 || spent + work <= step,
         }
     }
 
     /// Short calls may also use what long ones leave.
     fn wants(&self, waiting: &Waiting) -> bool {
-        let lane = waiting.lane();
+        let lane = waiting.lane;
         lane == self.lane || (lane, self.lane) == (Lane::Short, Lane::Long)
     }
 
@@ -83,7 +86,7 @@ impl LeaderState {
     /// Whether `call` is a long list that could not begin in time. The rest of one that was cut always may.
     pub(super) fn turns_away(&mut self, site: SiteId, call: &Call) -> bool {
         let session = self.sessions.get_mut(&site).expect("it has called");
-        if !matches!(call, Call::Erase(orders) if orders.len() > SHORT_CALL_WORK) {
+        if !matches!(call, Call::Erase(orders) if orders.len() > self.budget.short_call) {
             return false;
         } else if let Some(others) = session.cut_lists.checked_sub(1) {
             session.cut_lists = others;
@@ -91,7 +94,7 @@ impl LeaderState {
         }
         let all = self.sessions.values().chain([&self.sessions[&site]]);
         let lists = all.flat_map(|session| session.calls.erasures());
-        let work = lists.map(|waiting| waiting.work.min(STEP_WORK));
+        let work = lists.map(|waiting| waiting.work.min(self.budget.step));
         work.sum::<Work>() >= LISTS_AHEAD_MAX * CALL_PATIENTS_MAX
     }
 
@@ -102,8 +105,8 @@ impl LeaderState {
         limit_bytes: usize,
     ) -> Work {
         let limit = match self.intake.owes_long_call {
-            true => SHORT_CALL_WORK,
-            false => STEP_WORK,
+            true => self.budget.short_call,
+            false => self.budget.step,
         };
         let (state, mut spent) = (entry.state, 0);
         entry.take_up_to(limit_bytes, || {
@@ -119,30 +122,30 @@ impl LeaderState {
     /// Takes the calls that there is room for beside attestations of so much work.
     pub(super) fn add_calls(&mut self, entry: &mut EntryBuilder, attested: Work) {
         self.sessions.values_mut().for_each(|it| it.calls.rewind());
-        let (mut short, mut bytes) = (Round::of(Lane::Short), 0);
+        let (mut short, mut bytes) = (Round::of(self.budget, Lane::Short), 0);
         self.take_calls(entry, &mut short, &mut bytes);
 
         let mut long = Round {
             spent: attested,
             is_owed: self.intake.owes_long_call,
-            ..Round::of(Lane::Long)
+            ..Round::of(self.budget, Lane::Long)
         };
         // An erasure that has waited for one long step does not wait for a second.
         if !(self.intake.was_long && short.has_erasure) {
             self.take_calls(entry, &mut long, &mut bytes);
             self.intake.owes_long_call = long.is_full && long.spent == attested;
         }
-        self.intake.was_long = long.spent - attested > STEP_WORK / 2;
+        self.intake.was_long = long.spent - attested > self.budget.step / 2;
         // Nor does it wait for the turn of its own hospital's load, which it may not pass.
         let mut ahead = Round {
             is_for_erasures: true,
-            ..Round::of(Lane::Long)
+            ..Round::of(self.budget, Lane::Long)
         };
         self.take_calls(entry, &mut ahead, &mut bytes);
         self.take_calls(entry, &mut short, &mut bytes);
 
         for lane in [Lane::Questions, Lane::Following] {
-            self.take_calls(entry, &mut Round::of(lane), &mut 0);
+            self.take_calls(entry, &mut Round::of(self.budget, lane), &mut 0);
         }
     }
 
@@ -165,9 +168,9 @@ impl LeaderState {
             }
             waiting.awaits_rows = !entry.make_way_for(&waiting.call);
             if !waiting.awaits_rows {
-                let portion = measure(entry, waiting, round.lane);
+                let portion = measure(entry, waiting, round);
                 if !round.wants(waiting) {
-                    round.spent += SHORT_CALL_WORK;
+                    round.spent += self.budget.short_call;
                 } else if round.has_room_for(waiting.work) {
                     let waiting = session.calls.take(place);
                     (session.turns).take(&mut self.intake.clocks, round.lane, waiting.work);
@@ -194,7 +197,8 @@ impl LeaderState {
         let link = session.link;
         match (&mut call, &portion) {
             (Call::Erase(orders), Some(portion)) => {
-                session.cut_lists += usize::from(orders.len() - portion.first > SHORT_CALL_WORK);
+                session.cut_lists +=
+                    usize::from(orders.len() - portion.first > self.budget.short_call);
                 portion.cut(orders);
             }
             (Call::RestoreCopies(copies), _) => {
@@ -231,7 +235,7 @@ impl LeaderState {
             }
         }
         let mut spent = 0;
-        while !entry.sealed && spent < STEP_WORK {
+        while !entry.sealed && spent < self.budget.step {
             let waiting = self
                 .sessions
                 .values_mut()
@@ -245,7 +249,7 @@ impl LeaderState {
             let Waiting { id, call, work, .. } = session.calls.pop_lookup().expect("it has one");
             // One that uses up the budget by its size need not have its rows read here.
             spent += work;
-            if spent < STEP_WORK {
+            if spent < self.budget.step {
                 spent += entry.work_of_links(&call);
             }
             let reply = entry.call(&mut self.quotas, site, id, call);
@@ -254,28 +258,29 @@ impl LeaderState {
     }
 }
 
-/// Reads the rows of a call, and notes how much work it is. Of a list, returns what a step can take in `lane`.
-fn measure(entry: &EntryBuilder, waiting: &mut Waiting, lane: Lane) -> Option<Portion> {
-    match &waiting.call {
+/// Reads the rows of a call, and notes how much work it is. Of a list, returns what a step can take in `round`.
+fn measure(entry: &EntryBuilder, waiting: &mut Waiting, round: &Round) -> Option<Portion> {
+    let (budget, mut portion) = (round.budget, None);
+    waiting.work = match &waiting.call {
         // It is refused unread.
-        call if call.pseudonyms() > CALL_PATIENTS_MAX => None,
+        call if call.pseudonyms() > CALL_PATIENTS_MAX => waiting.work,
         Call::Erase(orders) => {
-            let limit = match lane {
-                Lane::Short => SHORT_CALL_WORK,
-                _ => STEP_WORK,
+            let limit = match round.lane {
+                Lane::Short => budget.short_call,
+                _ => budget.step,
             };
-            let portion = entry.portion_of(orders, limit);
+            let portion = portion.insert(entry.portion_of(orders, limit));
             // A list that is cut is long, whatever its first portion is.
-            waiting.work = match portion.first < orders.len() {
-                true => portion.work.max(SHORT_CALL_WORK + 1),
-                false => portion.work.max(waiting.least_work.min(limit)),
-            };
-            Some(portion)
+            portion.work.max(match portion.first < orders.len() {
+                true => budget.short_call + 1,
+                false => waiting.least_work.min(limit),
+            })
         }
         call => {
             entry.read_ahead_for(call);
-            waiting.work = waiting.least_work + entry.work_of_links(call);
-            None
+            waiting.least_work + entry.work_of_links(call)
         }
-    }
+    };
+    waiting.lane = budget.lane_of(&waiting.call, waiting.work);
+    portion
 }
