@@ -21,7 +21,10 @@ pub const HOLDER: u16 = 1;
 pub const BYSTANDER: u16 = 2;
 
 pub fn key(number: u16) -> SigningKey {
-    SigningKey::from_bytes(&[number as u8; 32])
+    let [high, low] = number.to_be_bytes();
+    let mut secret = [low; 32];
+    secret[0] ^= high;
+    SigningKey::from_bytes(&secret)
 }
 
 pub fn spec() -> ModelSpec {
