@@ -6,8 +6,8 @@ use tamsin_protocol::{LogIndex, Pseudonym, SiteId};
 use crate::log::timeline::as_of;
 use crate::{Erasure, State};
 
-/// One page covers this many erasures, all of which may concern the site.
-const SEARCHED_MAX: usize = 5000;
+/// One page has this many erasures at most. Those of other sites cost it nothing.
+const ITEMS_MAX: usize = 5000;
 
 impl State {
     /// The members that [have yet to check](tamsin_protocol::Event::LinksToShow) their restored audit trails.
@@ -42,7 +42,6 @@ impl State {
         // During a halt, the rosters are not all back yet.
         let assigned = start.max(all.len() - self.erasures.unassigned());
         let total = if self.is_halted() { start } else { assigned };
-        let searched = total.min(start + SEARCHED_MAX);
         let item = |(index, is_held)| {
             let (pseudonym, erasure): (Pseudonym, Erasure) = all.at(index);
             let asked_at = self.asker_of_alias(pseudonym).unwrap_or(erasure.asked_at);
@@ -57,10 +56,12 @@ impl State {
                 requester: erasure.requester.filter(|_| is_own),
             }
         };
-        let concerning = self.erasures.concerning(site, start..searched);
+        let mut concerning = self.erasures.concerning(site, start..total);
+        let items = concerning.by_ref().take(ITEMS_MAX).map(item).collect();
+        let searched = concerning.next().map_or(total, |(index, _)| index);
         Some(TrailPage {
             mark: member.trail,
-            items: concerning.map(item).collect(),
+            items,
             reached: TrailPlace { epoch, searched },
             has_more: searched < total,
             as_of_ms: None,
