@@ -375,8 +375,11 @@ impl State {
         let mut pairs = Vec::new();
         let count_before = self.erasures.all().len();
         let found = self.erasures.begin_accepting(requests);
+        let ids = Vec::from_iter(requests.iter().map(|request| request.pseudonym));
+        let linked = self.persons.links.linked_among(&ids);
         for (&(mut request), before) in requests.iter().zip(found) {
-            for pair in self.persons.links.pairs_of(request.pseudonym) {
+            let own = linked.get(&request.pseudonym).into_iter();
+            for pair in own.flat_map(|&id| self.persons.links.pairs_of(id)) {
                 // A restored request may meet links that its own history did not have.
                 request.linked |= restored && pair.is_followed_at(request.position);
                 pairs.push(pair);
@@ -388,7 +391,7 @@ impl State {
             self.list_addenda_if_newly_asked(&request);
             (self.erasures).accept(log_index, site, (request, before), restored);
         }
-        self.erasures.end_accepting(count_before);
+        self.erasures.end_accepting(log_index, count_before);
         for pair in pairs {
             for link in pair.lists_in_drafts() {
                 match self.as_waiting(link) {

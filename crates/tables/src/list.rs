@@ -1,11 +1,13 @@
 //! A list that only grows.
 
+use std::any::Any;
 use std::collections::VecDeque;
+use std::io;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize, Serializer};
 
-use crate::{Map, Table, Tables, Value};
+use crate::{Batch, Map, Snapshot, Table, TableId, Tables, Value};
 
 /// This many items share a row, since most are smaller than a row's key.
 const ROW_ITEMS: usize = 32;
@@ -15,7 +17,7 @@ type Row<T> = Arc<Vec<T>>;
 /// A list that only grows. Its last `KEPT` saved rows, of 32 items each, stay in memory too.
 ///
 /// A storm asks for each of its items over a hundred times. So as many of the newest rows also lie in an
-/// array, where they need no search. Changes to those reach the map only when the tables are listed.
+/// array, where they need no search. Changes to those reach the map only when the list is frozen.
 #[derive(Clone, Deserialize)]
 #[serde(bound = "T: Value")]
 pub struct List<T, const KEPT: usize = { 1 << 12 }> {
@@ -24,9 +26,9 @@ pub struct List<T, const KEPT: usize = { 1 << 12 }> {
     /// The last rows, each with whether `rows` lacks its latest change.
     #[serde(skip)]
     newest: Arc<VecDeque<(Row<T>, bool)>>,
-    /// Whether `rows` may lack any.
+    /// Of how many it does.
     #[serde(skip)]
-    has_changes: bool,
+    changed_rows: usize,
 }
 
 impl<T, const KEPT: usize> Default for List<T, KEPT> {
@@ -35,7 +37,7 @@ impl<T, const KEPT: usize> Default for List<T, KEPT> {
             len: 0,
             rows: Map::default(),
             newest: Arc::default(),
-            has_changes: false,
+            changed_rows: 0,
         }
     }
 }
@@ -89,7 +91,7 @@ impl<T: Value, const KEPT: usize> List<T, KEPT> {
             return Arc::make_mut(row.expect("the index is in the list"));
         };
         let (row, is_changed) = &mut Arc::make_mut(&mut self.newest)[place];
-        (*is_changed, self.has_changes) = (true, true);
+        self.changed_rows += usize::from(!std::mem::replace(is_changed, true));
         Arc::make_mut(row)
     }
 
@@ -103,11 +105,12 @@ impl<T: Value, const KEPT: usize> List<T, KEPT> {
             let first = self.first_newest();
             let newest = Arc::make_mut(&mut self.newest);
             newest.push_back((Arc::new(row), true));
-            self.has_changes = true;
+            self.changed_rows += 1;
             if newest.len() > KEPT
                 && let Some((row, true)) = newest.pop_front()
             {
                 self.rows.insert(first, row);
+                self.changed_rows -= 1;
             }
         }
         self.len += 1;
@@ -115,7 +118,7 @@ impl<T: Value, const KEPT: usize> List<T, KEPT> {
 
     /// Gives the map every change that it lacks.
     fn write_back(&mut self) {
-        if std::mem::take(&mut self.has_changes) {
+        if std::mem::take(&mut self.changed_rows) > 0 {
             let first = self.first_newest();
             for (number, (row, is_changed)) in (first..).zip(Arc::make_mut(&mut self.newest)) {
                 if std::mem::take(is_changed) {
@@ -145,9 +148,39 @@ impl<T: Value, const KEPT: usize> Extend<T> for List<T, KEPT> {
     }
 }
 
+impl<T: Value, const KEPT: usize> Table for List<T, KEPT> {
+    fn id(&self) -> Option<TableId> {
+        self.rows.id()
+    }
+
+    fn unsaved_rows(&self) -> usize {
+        self.rows.unsaved_rows() + self.changed_rows
+    }
+
+    fn freeze(&mut self, last_id: &mut TableId) {
+        self.write_back();
+        self.rows.freeze(last_id);
+    }
+
+    fn write(&self, batch: &mut dyn Batch) -> io::Result<()> {
+        self.rows.write(batch)
+    }
+
+    fn attach(&mut self, snapshot: &Arc<dyn Snapshot>) -> io::Result<()> {
+        self.rows.attach(snapshot)
+    }
+
+    fn adopt(&mut self, clone: &dyn Any) {
+        self.rows.adopt(clone);
+    }
+
+    fn as_any(&self) -> &dyn Any {
+        self.rows.as_any()
+    }
+}
+
 impl<T: Value, const KEPT: usize> Tables for List<T, KEPT> {
     fn list_tables<'a>(&'a mut self, found: &mut Vec<&'a mut dyn Table>) {
-        self.write_back();
-        self.rows.list_tables(found);
+        found.push(self);
     }
 }

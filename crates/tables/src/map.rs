@@ -101,14 +101,18 @@ impl<K: Key, V: Value, const KEPT: usize> Map<K, V, KEPT> {
     /// The same for each of `rows`. Many at once are merged with the unsaved rows in one pass, which is
     /// fastest if they are in order.
     pub fn insert_all(&mut self, rows: Vec<(K, V)>) {
-        let unsaved = Arc::make_mut(&mut self.unsaved);
-        let is_many = rows.len() > unsaved.len() / 4;
-        let rows = rows.into_iter().map(|(key, value)| (key, Some(value)));
-        match is_many {
-            true => unsaved.append(&mut rows.collect()),
-            false => unsaved.extend(rows),
-        }
+        self.change_all(rows.into_iter().map(|(key, value)| (key, Some(value))));
         self.spill_if_due();
+    }
+
+    fn change_all(&mut self, changes: impl ExactSizeIterator<Item = (K, Option<V>)>) {
+        match changes.len() {
+            0 => {}
+            count if count > self.unsaved.len() / 4 => {
+                Arc::make_mut(&mut self.unsaved).append(&mut changes.collect())
+            }
+            _ => Arc::make_mut(&mut self.unsaved).extend(changes),
+        }
     }
 
     #[inline]
@@ -122,14 +126,29 @@ impl<K: Key, V: Value, const KEPT: usize> Map<K, V, KEPT> {
 
     /// Removes the row of `key`, if there is one.
     pub fn remove(&mut self, key: K) {
-        let is_only_here = self.frozen_change(key).is_none()
-            && self.spilled().is_none()
-            && self.saved().is_none_or(|saved| saved.surely_lacks(key));
+        let is_only_here = self.has_no_older_row(key);
         let unsaved = Arc::make_mut(&mut self.unsaved);
         match is_only_here {
             true => unsaved.remove(&key),
             false => unsaved.insert(key, None),
         };
+    }
+
+    /// The same for each of `keys`. It is fastest if they are in order.
+    pub fn remove_all(&mut self, keys: Vec<K>) {
+        let (only_here, older): (Vec<K>, Vec<K>) =
+            (keys.into_iter()).partition(|&key| self.has_no_older_row(key));
+        for key in only_here {
+            Arc::make_mut(&mut self.unsaved).remove(&key);
+        }
+        self.change_all(older.into_iter().map(|key| (key, None)));
+    }
+
+    /// Whether memory alone shows that only the unsaved rows can have `key`.
+    fn has_no_older_row(&self, key: K) -> bool {
+        self.frozen_change(key).is_none()
+            && self.spilled().is_none()
+            && self.saved().is_none_or(|saved| saved.surely_lacks(key))
     }
 
     /// The rows from `least` on, in order.

@@ -45,7 +45,7 @@ pub trait Batch {
     fn put(&mut self, key: &[u8], value: Option<&[u8]>) -> io::Result<()>;
 }
 
-/// A [`Map`](crate::Map) of any types. The functions of this module are its only callers.
+/// A [`Map`](crate::Map) or a [`List`](crate::List) of any types. The functions of this module are its only callers.
 pub trait Table {
     /// Its number, once it has been frozen.
     fn id(&self) -> Option<TableId>;

@@ -15,10 +15,13 @@ impl Erasures {
     }
 
     /// Call this after the last of them. There were `count_before` erasures before the first.
-    pub(crate) fn end_accepting(&mut self, count_before: usize) {
+    pub(crate) fn end_accepting(&mut self, log_index: LogIndex, count_before: usize) {
         let row = |index| (self.all.at(index).0, index as u32);
         let rows = Vec::from_iter((count_before..self.all.len()).map(row));
         self.indexes.end_batch(rows);
+        let new = Vec::from_iter(count_before..self.all.len());
+        self.note_askers(&new);
+        self.set_open(log_index, &new);
     }
 
     pub(crate) fn accept(
@@ -53,17 +56,17 @@ impl Erasures {
             outcome: None,
         };
         self.all.push((request.pseudonym, erasure));
-        self.note_asker(index);
         self.changes.push(index as u32);
-        self.set_open(log_index, index);
         if request.linked {
             self.doubt_person(index);
         }
     }
 
-    fn note_asker(&mut self, index: usize) {
-        let asked = self.asked_by.entry(self.all.at(index).1.asked_at);
-        asked.or_default().insert(index as u32, ());
+    fn note_askers(&mut self, indexes: &[usize]) {
+        let asker = |index: &usize| self.all.at(*index).1.asked_at;
+        for own in indexes.chunk_by(|one, next| asker(one) == asker(next)) {
+            self.asked_by.entry(asker(&own[0])).or_default().extend(own);
+        }
     }
 
     /// An identifier that went with its person enters the lists when somebody asks for it by name.
@@ -76,7 +79,7 @@ impl Erasures {
         let is_newly_asked = request.asked && !std::mem::replace(&mut erasure.asked, true);
         if erasure.completed == 0 {
             self.open_linked.remove(&index);
-            self.set_open(log_index, index);
+            self.set_open(log_index, &[index]);
         } else if is_newly_asked {
             self.completed.push(index as u32);
         }
@@ -115,10 +118,10 @@ impl Erasures {
             (erasure.position, erasure.reviewed) = (request.position, request.reviewed);
             (erasure.accepted, erasure.taken_at) = (log_index, site);
         }
-        self.note_asker(index);
+        self.note_askers(&[index]);
         if self.open_by_age.remove(&age).is_some() {
             self.aging.remove(&age);
-            self.set_open(log_index, index);
+            self.set_open(log_index, &[index]);
         }
         may_move
     }

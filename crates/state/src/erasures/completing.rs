@@ -50,16 +50,15 @@ impl Erasures {
     }
 
     pub(crate) fn mark_complete(&mut self, log_index: LogIndex, done: Vec<Located>) {
-        for index in done.into_iter().map(|erased| erased.index as usize) {
-            self.open_set(index).remove(&index);
-            self.open_by_age.remove(&self.age(index));
-            self.aging.remove(&self.age(index));
+        let done = Vec::from_iter(done.into_iter().map(|erased| erased.index as usize));
+        for &index in &done {
             self.held.remove(&index);
             self.all.at_mut(index).1.completed = log_index;
-            self.completions.push(index as u32);
-            self.completed
-                .extend(self.all.at(index).1.asked.then_some(index as u32));
         }
+        self.close(&done);
+        let asked = done.iter().filter(|&&index| self.all.at(index).1.asked);
+        self.completed.extend(asked.map(|&index| index as u32));
+        (self.completions).extend(done.iter().map(|&index| index as u32));
     }
 
     /// Whether any erasure waits for an entry that judges whether it is complete.
@@ -75,7 +74,7 @@ impl Erasures {
     /// Whether nothing is left to do for this one identifier.
     pub(super) fn is_done(&self, index: usize) -> bool {
         let is_fenced = self.all.at(index).1.fenced != 0
-            && !self.tainted_slots.contains_key(&index)
+            && !self.debts.awaits_fence(index)
             && !self.is_fence_held(index)
             && !self.fence_delays.contains_key(&index);
         is_fenced

@@ -17,7 +17,7 @@ impl Erasures {
     pub(crate) fn release_fences(&mut self, log_index: LogIndex) {
         let due = self.held_fences.take().into_iter().flatten();
         // An erasure that has gained a holder meanwhile waits for that holder's fence.
-        let due = Vec::from_iter(due.filter(|index| !self.tainted_slots.contains_key(index)));
+        let due = Vec::from_iter(due.filter(|&index| !self.debts.awaits_fence(index)));
         for &index in &due {
             self.fence_unless_delayed(log_index, index);
         }

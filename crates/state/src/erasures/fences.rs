@@ -11,8 +11,9 @@ impl Erasures {
         while let Some((_, index)) = uncleared.pop_front_if(|(erased_at, _)| *erased_at <= through)
         {
             let slots = self
-                .tainted_slots
-                .get_mut(&index)
+                .debts
+                .tainted_slots_mut(index)
+                .as_mut()
                 .expect("each uncleared erasure is counted");
             *slots -= 1;
             if *slots == 0 {
@@ -29,8 +30,8 @@ impl Erasures {
             .pop_front_if(|index| self.all.at(*index).1.cleared <= watermark)
         {
             // One that has gained a holder since it was cleared comes by again.
-            if self.tainted_slots.get(&index) == Some(&0) {
-                self.tainted_slots.remove(&index);
+            if self.debts.tainted_slots(index) == Some(0) {
+                *self.debts.tainted_slots_mut(index) = None;
                 self.fence_unless_delayed(log_index, index);
                 fenced.push(index);
             }
@@ -88,7 +89,7 @@ impl Erasures {
             let index = self.index_of(pseudonym);
             if let Some(delays @ 2..) = self.fence_delays.remove(&index) {
                 self.fence_delays.insert(index, delays - 1);
-            } else if index < self.assigned && !self.tainted_slots.contains_key(&index) {
+            } else if index < self.assigned && !self.debts.awaits_fence(index) {
                 let erasure = self.all.at(index).1;
                 if erasure.fenced < erasure.cleared {
                     self.mark_fenced(log_index, index);
@@ -122,7 +123,7 @@ impl Erasures {
         let Erasure {
             cleared, fenced, ..
         } = self.all.at(index).1;
-        let stands = fenced != 0 && cleared <= fenced && !self.tainted_slots.contains_key(&index);
+        let stands = fenced != 0 && cleared <= fenced && !self.debts.awaits_fence(index);
         stands.then_some(Fence { cleared, fenced })
     }
 

@@ -2,14 +2,15 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use itertools::Either;
 use tamsin_protocol::{
     Attestation, Claim, LogIndex, Pseudonym, RosterStatus, SiteId, StaysDigest, Work,
 };
 
-use super::{ErasureKey, Erasures, Located, by_site};
+use super::debts::{Debt, Retraining};
+use super::roster_digests::change_of_digest;
+use super::{ErasureKey, Erasures, Located};
 
 impl Erasures {
     /// Only a site that restores its roster can enrol patients who are erased. It then owes their
@@ -30,9 +31,8 @@ impl Erasures {
                     let key = (index as u32, fence.fenced);
                     self.earlier_fences.insert(key, fence.cleared);
                 }
-                self.add_pending(log_index, site, index);
-                (self.debtors).insert((index as u32, site), Arc::new(RosterStatus::Attested));
-                *self.tainted_slots.entry(index).or_default() += 1;
+                self.add_pending(log_index, site, &[index]);
+                (self.debts).add(index, Debt::new(site, RosterStatus::Attested));
                 self.toggle_listing(site, (pseudonym, RosterStatus::Owed));
                 gained.push(index);
             }
@@ -54,38 +54,35 @@ impl Erasures {
     /// The same as [`Self::assign`], for the oldest `count` of them.
     pub(crate) fn assign_some(&mut self, log_index: LogIndex, count: usize) {
         let indexes = self.assigned..self.assigned + count.min(self.unassigned());
-        let mut debts = Vec::with_capacity(indexes.len());
-        for (index, row) in indexes.clone().zip(self.take_holders(indexes.clone())) {
-            let holders = self.debts_of(index, row.as_deref().unwrap_or_default());
-            for &(site, counted) in &holders {
-                self.add_pending(log_index, site, index);
-                debts.push(((index as u32, site), Arc::new(counted)));
-            }
-            if holders.is_empty() {
+        let mut holders = self.take_holders(indexes.clone());
+        holders.sort_by_key(|&(_, site)| site);
+        for own in holders.chunk_by(|one, next| one.1 == next.1) {
+            let owed = Vec::from_iter(own.iter().map(|&(index, _)| index));
+            self.add_pending(log_index, own[0].1, &owed);
+        }
+        for index in indexes.clone() {
+            if !self.debts.awaits_fence(index) {
                 self.all.at_mut(index).1.cleared = log_index;
                 self.fence_unless_delayed(log_index, index);
-            } else {
-                self.tainted_slots.insert(index, holders.len() as u16);
             }
         }
-        self.debtors.insert_all(debts);
         self.assigned = indexes.end;
         self.complete_if_done(log_index, indexes);
     }
 
-    fn add_pending(&mut self, log_index: LogIndex, site: SiteId, index: usize) {
-        let (id, _) = self.all.at(index);
+    fn add_pending(&mut self, log_index: LogIndex, site: SiteId, indexes: &[usize]) {
         let pending = self.pending.entry(site).or_default();
         pending.last = log_index;
-        if id.is_stay() {
+        let ids = indexes.iter().map(|&index| self.all.at(index).0);
+        let stays = Vec::from_iter(ids.filter(|id| id.is_stay()));
+        pending.count += (indexes.len() - stays.len()) as u64;
+        for id in stays {
             pending.stays.insert(id, ());
             pending.stays_digest = pending.stays_digest + StaysDigest::of(id);
-        } else {
-            pending.count += 1;
         }
-        pending.held.insert(index as u32, ());
-        pending.uncleared.push_back((log_index, index));
-        pending.owed.insert(index);
+        pending.held.extend(indexes);
+        (pending.uncleared).extend(indexes.iter().map(|&index| (log_index, index)));
+        pending.owed.extend(indexes);
     }
 
     /// The slot of `site` is not clean until the site has acted on the entry at `log_index`.
@@ -106,35 +103,42 @@ impl Erasures {
             let has_stored_nothing = purge.work == no_work;
             (purge.pseudonyms.iter()).map(move |&pseudonym| (pseudonym, has_stored_nothing))
         });
-        for (pseudonym, has_stored_nothing) in claims {
-            let is_owed = |&index: &usize| self.listing_at(site, index).awaits(attestation.claim);
-            let Some(index) = self.assigned_index(pseudonym).filter(is_owed) else {
+        // In a loop of their own, the searches wait for the memory side by side.
+        let claims = claims.filter_map(|claim| Some((self.assigned_index(claim.0)?, claim)));
+        let mut changes = Vec::new();
+        for (index, (pseudonym, has_stored_nothing)) in Vec::from_iter(claims) {
+            let is_owed = |debt: &&mut Debt| debt.listing().awaits(attestation.claim);
+            let Some(debt) = self.debts.get_mut(index, site).filter(is_owed) else {
                 continue;
             };
             match attestation.claim {
                 Claim::Purged => {
-                    self.purges.insert((index as u32, site), log_index);
+                    debt.purged = Some(log_index);
                     purged.push(index);
                 }
                 Claim::Retrained => {
-                    let counted = self.counted(site, index);
+                    let counted = debt.counted();
                     // A site that has confirmed records has held them, whatever it says now.
-                    if has_stored_nothing
+                    let stored_nothing = has_stored_nothing
                         && match counted {
                             RosterStatus::Held(seal) => seal.is_none(),
                             _ => has_said_so_before(pseudonym),
-                        }
-                    {
-                        self.nothing_stored.insert((index as u32, site), ());
-                    }
-                    self.debtors.remove((index as u32, site));
-                    self.attestations.insert((index as u32, site), log_index);
-                    self.pending.entry(site).or_default().owed.remove(&index);
-                    self.relist(site, pseudonym, counted, RosterStatus::Attested);
+                        };
+                    debt.retraining = Retraining::Attested {
+                        log_index,
+                        stored_nothing,
+                    };
+                    let change = change_of_digest(pseudonym, counted, RosterStatus::Attested);
+                    changes.extend(change.map(|change| (pseudonym, change)));
                     attested.push(index);
                 }
             }
         }
+        if let Some(pending) = self.pending.get_mut(&site) {
+            attested.iter().for_each(|it| _ = pending.owed.remove(it));
+        }
+        changes.sort_unstable();
+        self.change_digests(site, &changes);
         self.purge_if_done(&purged);
         self.complete_if_done(log_index, attested);
     }
@@ -169,26 +173,25 @@ impl Erasures {
     /// The sites that have attested for `key`, in order, each with the log index of its
     /// attestation.
     pub fn attestations(&self, key: impl ErasureKey) -> impl Iterator<Item = (SiteId, LogIndex)> {
-        key.index_in(self)
-            .into_iter()
-            .flat_map(|index| by_site(&self.attestations, index))
+        let debts = self.debts_for(key);
+        debts.filter_map(|debt| Some((debt.site, debt.attested()?)))
+    }
+
+    fn debts_for(&self, key: impl ErasureKey) -> impl Iterator<Item = Debt> {
+        let index = key.index_in(self).into_iter();
+        index.flat_map(|index| self.debts.of(index as usize))
     }
 
     /// Those of these sites that had stored something, or could not tell.
     pub(crate) fn emptied_sites(&self, key: impl ErasureKey) -> impl Iterator<Item = SiteId> {
-        key.index_in(self).into_iter().flat_map(move |index| {
-            let sites = by_site(&self.attestations, index).map(|(site, _)| site);
-            sites.filter(move |&site| self.nothing_stored.get((index, site)).is_none())
-        })
+        let attested = self.debts_for(key).filter(|debt| !debt.is_owed());
+        (attested.filter(|debt| !debt.has_stored_nothing())).map(|debt| debt.site)
     }
 
     /// The others of them.
     pub(crate) fn sites_with_nothing(&self, key: impl ErasureKey) -> impl Iterator<Item = SiteId> {
-        let claims = key
-            .index_in(self)
-            .into_iter()
-            .flat_map(|index| by_site(&self.nothing_stored, index));
-        claims.map(|(site, ())| site)
+        let claims = self.debts_for(key).filter(Debt::has_stored_nothing);
+        claims.map(|debt| debt.site)
     }
 
     /// The erasures whose persons have one of these identifiers.
@@ -207,8 +210,9 @@ impl Erasures {
     }
 
     /// The holders that have yet to retrain for the erasure at `index`, which must be assigned.
-    pub(super) fn debtors_of(&self, index: usize) -> impl Iterator<Item = SiteId> {
-        by_site(&self.debtors, index as u32).map(|(site, _)| site)
+    fn debtors_of(&self, index: usize) -> impl Iterator<Item = SiteId> {
+        let owed = self.debts.of(index).filter(Debt::is_owed);
+        owed.map(|debt| debt.site)
     }
 
     /// Where `key` stands at `site`.
@@ -221,13 +225,8 @@ impl Erasures {
 
     /// Where the assigned erasure at `index` stands at `site`.
     pub(super) fn listing_at(&self, site: SiteId, index: usize) -> RosterStatus {
-        let key = (index as u32, site);
-        match self.debtors.find(key) {
-            Some(_) if self.purges.get(key).is_some() => RosterStatus::Purged,
-            Some(_) => RosterStatus::Owed,
-            None if self.attestations.get(key).is_some() => RosterStatus::Attested,
-            None => RosterStatus::Held(None),
-        }
+        let debt = self.debts.get(index, site);
+        debt.map_or(RosterStatus::Held(None), |debt| debt.listing())
     }
 
     pub(crate) fn has_attested(&self, site: SiteId, pseudonym: Pseudonym) -> bool {

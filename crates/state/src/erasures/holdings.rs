@@ -1,24 +1,20 @@
 //! What each site has enrolled and confirmed of each patient.
 //!
 //! Until a patient's erasure is assigned, that lies in one row of `holders`, among those of all patients.
-//! The assignment moves it to `debtors`, where a storm's rows lie side by side. So an erasure costs one
+//! The assignment moves it to [`debts`](super::debts), where a storm's rows lie side by side. So an erasure costs one
 //! read of the large table, and nothing that follows costs another.
 
-use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 
 use tamsin_protocol::{Pseudonym, RosterStatus, Seal, SiteId, fingerprint};
-use tamsin_tables::map_in_parts;
+use tamsin_tables::in_parts;
 
 use super::Erasures;
+use super::debts::{Debt, Retraining};
 
 /// The sites that have enrolled one patient, in order, and what each has last confirmed.
 pub(super) type Holders = Arc<[(SiteId, Option<Seal>)]>;
-
-/// What the [digests](super::roster_digests) count an erased patient as, while the site owes the erasure.
-/// It is `Attested` for a stay, and for a patient who came back on the roster after the erasure.
-pub(super) type Counted = Arc<RosterStatus>;
 
 /// So many patients are worth waking a thread.
 const PATIENTS_A_JOB: usize = 128;
@@ -43,7 +39,7 @@ impl Erasures {
     pub(super) fn holding(&self, site: SiteId, pseudonym: Pseudonym) -> Option<RosterStatus> {
         let Some(row) = self.holders.find(pseudonym) else {
             let index = self.assigned_index(pseudonym)?;
-            let counted = *self.debtors.get((index as u32, site))?;
+            let counted = self.debts.get(index, site)?.counted();
             return matches!(counted, RosterStatus::Held(_)).then_some(counted);
         };
         let &(_, seal) = row.iter().find(|&&(holder, _)| holder == site)?;
@@ -109,8 +105,7 @@ impl Erasures {
             if let Some(before) = self.holding(site, pseudonym) {
                 let after = RosterStatus::Held(Some(seal));
                 self.relist(site, pseudonym, before, after);
-                let index = self.index_of(pseudonym) as u32;
-                self.debtors.insert((index, site), Arc::new(after));
+                self.count_as(self.index_of(pseudonym), site, after);
             }
         }
     }
@@ -152,52 +147,79 @@ impl Erasures {
             false => self.holders.insert(pseudonym, rest.into()),
         }
         // An earlier event of the same entry may have erased the patient, and that stays owed.
-        if let Some(index) = self.assigned_index(pseudonym)
-            && let Some(counted) = self.debtors.get_mut((index as u32, site))
-        {
-            *counted = Arc::new(RosterStatus::Attested);
+        if let Some(index) = self.assigned_index(pseudonym) {
+            self.count_as(index, site, RosterStatus::Attested);
         }
         self.toggle_listing(site, (pseudonym, RosterStatus::Held(None)));
     }
 
-    /// Removes and returns the rows of the patients whose erasures are being assigned.
-    pub(super) fn take_holders(&mut self, indexes: Range<usize>) -> Vec<Option<Holders>> {
-        // In the order of the table, each search finds the path of the last in the processor's cache.
-        let mut patients = Vec::from_iter(indexes.map(|index| self.all.at(index).0).zip(0..));
-        patients.sort_unstable();
-        let found = map_in_parts(&patients, |&(pseudonym, _)| {
-            self.holders.find_once(pseudonym).map(Cow::into_owned)
-        });
-        let mut rows = vec![None; patients.len()];
-        for ((pseudonym, place), row) in patients.into_iter().zip(found) {
-            if row.is_some() {
-                self.holders.remove(pseudonym);
-            }
-            rows[place] = row;
+    /// Changes what the digests count the erased patient at `index` as, if `site` owes that erasure.
+    fn count_as(&mut self, index: usize, site: SiteId, counted: RosterStatus) {
+        if let Some(debt) = self.debts.get_mut(index, site).filter(|it| it.is_owed()) {
+            debt.retraining = Retraining::Owed(counted);
         }
-        rows
     }
 
-    /// The sites that owe the erasure at `index`, whose patient had this `row`. Each comes with what its
-    /// digests count the patient as.
-    pub(super) fn debts_of(
+    /// Turns the rows of the patients whose erasures are being assigned into debts. Returns each of those
+    /// with the index of its erasure, in order.
+    pub(super) fn take_holders(&mut self, indexes: Range<usize>) -> Vec<(usize, SiteId)> {
+        // In the order of the table, each search finds the path of the last in the processor's cache.
+        let mut patients = Vec::from_iter(indexes.clone().map(|it| (self.all.at(it).0, it)));
+        patients.sort_unstable();
+        let parts = in_parts(&patients, |part| {
+            let mut debts = Vec::with_capacity(2 * part.len());
+            for &(pseudonym, index) in part {
+                let row = self.holders.find_once(pseudonym);
+                let row = row.iter().flat_map(|row| row.iter());
+                debts.extend(
+                    row.map(|&(site, seal)| (index, Debt::new(site, RosterStatus::Held(seal)))),
+                );
+            }
+            debts
+        });
+        let mut rows = vec![&[][..]; patients.len()];
+        let mut held = Vec::with_capacity(patients.len());
+        for row in (parts.iter()).flat_map(|part| part.chunk_by(|one, next| one.0 == next.0)) {
+            rows[row[0].0 - indexes.start] = row;
+        }
+        let has_row = |&&(_, index): &&(Pseudonym, usize)| !rows[index - indexes.start].is_empty();
+        held.extend(
+            patients
+                .iter()
+                .filter(has_row)
+                .map(|&(pseudonym, _)| pseudonym),
+        );
+        self.holders.remove_all(held);
+
+        let mut holders = Vec::with_capacity(parts.iter().map(Vec::len).sum());
+        for (index, row) in indexes.zip(rows) {
+            let row = row.iter().map(|&(_, debt)| debt);
+            match self.all.at(index).0.is_stay() {
+                true => {
+                    let debt = self.debt_for_stay(index, row);
+                    self.debts.push(debt.into_iter());
+                }
+                false => self.debts.push(row),
+            }
+            holders.extend(self.debts.of(index).map(|debt| (index, debt.site)));
+        }
+        holders
+    }
+
+    /// Only its own hospital owes the erasure of a stay, whoever may have `enrolled` that id.
+    fn debt_for_stay(
         &mut self,
         index: usize,
-        row: &[(SiteId, Option<Seal>)],
-    ) -> Vec<(SiteId, RosterStatus)> {
+        enrolled: impl Iterator<Item = Debt>,
+    ) -> Option<Debt> {
         let (pseudonym, erasure) = self.all.at(index);
-        let held = (row.iter()).map(|&(site, seal)| (site, RosterStatus::Held(seal)));
-        if !pseudonym.is_stay() {
-            return held.collect();
-        }
-        // Only its own hospital owes the erasure of a stay, whoever may have enrolled that id.
-        let mut counted = RosterStatus::Attested;
-        for (site, holding) in held {
-            match site == erasure.asked_at {
-                true => counted = holding,
-                false => self.relist(site, pseudonym, holding, RosterStatus::Attested),
+        let mut own = Debt::new(erasure.asked_at, RosterStatus::Attested);
+        for debt in enrolled {
+            match debt.site == own.site {
+                true => own = debt,
+                false => self.relist(debt.site, pseudonym, debt.counted(), RosterStatus::Attested),
             }
         }
-        Vec::from_iter((erasure.asked_at != SiteId::UNKNOWN).then_some((erasure.asked_at, counted)))
+        (own.site != SiteId::UNKNOWN).then_some(own)
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use foldhash::fast::RandomState;
 use serde::{Deserialize, Serialize};
 use tamsin_protocol::Pseudonym;
 use tamsin_tables::{Map, map_in_parts, tables};
@@ -17,7 +18,7 @@ pub(super) struct Indexes {
     /// A copy of the newest rows. A storm asks for each ten times, in no order, and a search of `all`
     /// misses the processor's cache at every level.
     #[serde(skip)]
-    newest: Arc<HashMap<Pseudonym, u32>>,
+    newest: Arc<HashMap<Pseudonym, u32, RandomState>>,
 }
 
 tables!(Indexes: all);

@@ -1,9 +1,10 @@
 //! The lists of open, complete and changed erasures that the overview and the keepers read.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
 use std::ops::Range;
 
-use itertools::Itertools;
+use itertools::{Either, Itertools};
 use tamsin_protocol::{LogIndex, Pseudonym, SiteId};
 use tamsin_tables::List;
 
@@ -11,12 +12,54 @@ use super::persons::ordered;
 use super::{Age, Erasure, Erasures, Located};
 
 impl Erasures {
-    pub(super) fn set_open(&mut self, log_index: LogIndex, index: usize) {
-        if self.all.at(index).1.asked {
-            self.open_by_age.insert(self.age(index), log_index);
-            self.aging.insert(self.age(index));
+    pub(super) fn set_open(&mut self, log_index: LogIndex, indexes: &[usize]) {
+        let (ages, linked) = self.ages_and_linked(indexes);
+        self.open_linked.extend(linked);
+        let indexes = ages.iter().map(|&(_, index)| index);
+        let opened = ages.iter().map(|&age| (age, log_index));
+        if self.are_many(&ages) {
+            self.open.append(&mut indexes.collect());
+            self.open_by_age.append(&mut opened.collect());
+            self.aging.append(&mut ages.into_iter().collect());
+        } else {
+            self.open.extend(indexes);
+            self.open_by_age.extend(opened);
+            self.aging.extend(ages);
         }
-        self.open_set(index).insert(index);
+    }
+
+    /// Takes erasures that have become complete out of the lists of open ones.
+    pub(super) fn close(&mut self, indexes: &[usize]) {
+        let (ages, linked) = self.ages_and_linked(indexes);
+        linked.iter().for_each(|it| _ = self.open_linked.remove(it));
+        if self.are_many(&ages) {
+            let is_open = |index: usize| self.all.at(index).1.completed == 0;
+            let open = take(&mut self.open).into_iter();
+            self.open = open.filter(|&index| is_open(index)).collect();
+            let by_age = take(&mut self.open_by_age).into_iter();
+            self.open_by_age = by_age.filter(|&(age, _)| is_open(age.1)).collect();
+            let aging = take(&mut self.aging).into_iter();
+            self.aging = aging.filter(|age| is_open(age.1)).collect();
+        } else {
+            for age in ages {
+                self.open.remove(&age.1);
+                self.open_by_age.remove(&age);
+                self.aging.remove(&age);
+            }
+        }
+    }
+
+    /// The ages of those of `indexes` that were asked for, and the others.
+    fn ages_and_linked(&self, indexes: &[usize]) -> (Vec<Age>, Vec<usize>) {
+        (indexes.iter()).partition_map(|&index| match self.all.at(index).1.asked {
+            true => Either::Left(self.age(index)),
+            false => Either::Right(index),
+        })
+    }
+
+    /// Whether building the lists of open erasures anew is quicker than searching them for each of these.
+    fn are_many(&self, ages: &[Age]) -> bool {
+        ages.len() > self.open.len() / 4
     }
 
     /// The erasure of `pseudonym` was complete in a lost history, and so cannot become overdue.
@@ -37,13 +80,6 @@ impl Erasures {
 
     pub(super) fn age(&self, index: usize) -> Age {
         (self.all.at(index).1.accepted_ms, index)
-    }
-
-    pub(super) fn open_set(&mut self, index: usize) -> &mut BTreeSet<usize> {
-        match self.all.at(index).1.asked {
-            true => &mut self.open,
-            false => &mut self.open_linked,
-        }
     }
 
     /// The erasures that were accepted by `log_index`, and are not complete.
@@ -103,7 +139,7 @@ impl Erasures {
     /// the keepers get its times. A ledger that never `had_keepers` counts nothing, so earlier releases'
     /// bookmarks keep their meaning.
     pub(crate) fn note_steps(&mut self, had_keepers: bool) {
-        let stepped = std::mem::take(&mut self.stepped);
+        let stepped = take(&mut self.stepped);
         if !had_keepers {
             return;
         }
@@ -147,11 +183,8 @@ impl Erasures {
         Range { start, end }: Range<usize>,
     ) -> impl Iterator<Item = (usize, bool)> {
         let held = self.pending.get(&site).map(|pending| &pending.held);
-        let [held, asked] = [held, self.asked_by.get(&site)].map(|map| {
-            let rows = map
-                .into_iter()
-                .flat_map(move |map| map.starting_at(start as u32));
-            let indexes = rows.map(|(index, ())| index as usize);
+        let [held, asked] = [held, self.asked_by.get(&site)].map(|set| {
+            let indexes = set.into_iter().flat_map(move |set| set.starting_at(start));
             indexes.take_while(move |&index| index < end)
         });
         let asked = asked.filter(move |&index| self.all.at(index).1.asked_at == site);

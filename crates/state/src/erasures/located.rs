@@ -12,6 +12,13 @@ pub struct Located {
     pub(super) index: u32,
 }
 
+impl Located {
+    /// The place of its erasure in [`Erasures::all`].
+    pub(crate) fn index(self) -> u32 {
+        self.index
+    }
+}
+
 /// Names an identifier that may be erased: its pseudonym, or an erasure that was found before.
 pub trait ErasureKey: Copy {
     /// The identifier.

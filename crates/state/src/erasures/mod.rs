@@ -4,11 +4,13 @@
 
 mod accepting;
 mod completing;
+mod debts;
 mod fence_hold;
 mod fences;
 mod holders;
 mod holdings;
 mod holds;
+mod index_set;
 mod indexes;
 pub(crate) mod late_holdings;
 mod lists;
@@ -32,8 +34,9 @@ pub(crate) use located::Located;
 pub(crate) use purges::Purge;
 use serde::{Deserialize, Serialize};
 use tamsin_protocol::{Finding, LogIndex, Position, Pseudonym, SiteId, StaysDigest, Tag};
-use tamsin_tables::{Key, List, Map, Value, tables};
+use tamsin_tables::{List, Map, tables};
 
+use self::index_set::IndexSet;
 use self::late_holdings::Addenda;
 use self::persons::ErasedPersons;
 pub use self::roster_digests::OwedListing;
@@ -112,9 +115,6 @@ impl Erasure {
 /// recovery accepts requests again in the order in which the sites return.
 pub type Age = (u64, usize);
 
-/// A set of indexes in `Erasures::all`. Every site has two, so each keeps few rows in memory.
-type IndexesOfSite = Map<u32, (), { 1 << 12 }>;
-
 /// The erasures that name one site.
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct PendingErasures {
@@ -122,7 +122,7 @@ struct PendingErasures {
     /// How many of them have ever been of a patient, and not of one stay.
     count: u64,
     /// The indexes of all that there have ever been.
-    held: IndexesOfSite,
+    held: IndexSet,
     /// The ids of those that are of single stays.
     stays: Map<Pseudonym, (), { 1 << 12 }>,
     stays_digest: StaysDigest,
@@ -168,17 +168,11 @@ pub struct Erasures {
     holders: Map<Pseudonym, holdings::Holders, { 1 << 20 }>,
     /// The digests of each site's roster, by the site and the number of the row.
     roster_digests: Map<(SiteId, u16), roster_digests::DigestRow, { 1 << 15 }>,
-    /// The holders of each assigned erasure that have yet to retrain.
-    debtors: Map<(u32, SiteId), holdings::Counted>,
-    /// Where each holder attested that. The erasure's index takes far less room than its pseudonym.
-    attestations: Map<(u32, SiteId), LogIndex>,
-    /// Where a holder attested its purge, if it did so before it had retrained.
-    purges: Map<(u32, SiteId), LogIndex>,
-    /// The sites whose attestation says that they had only enrolled the patient, and stored nothing.
-    nothing_stored: Map<(u32, SiteId), ()>,
+    /// The holders of each assigned erasure.
+    debts: debts::Debts,
     pending: BTreeMap<SiteId, PendingErasures>,
     /// For each site, the indexes of the erasures that it has asked for, in any account of them.
-    asked_by: BTreeMap<SiteId, IndexesOfSite>,
+    asked_by: BTreeMap<SiteId, IndexSet>,
     /// The sites whose rosters may lack somebody. Each counts as a holder of everyone, so nothing
     /// completes.
     unknown_rosters: BTreeSet<SiteId>,
@@ -190,8 +184,6 @@ pub struct Erasures {
     /// Since when those are two or more. A confirmed link may have no other keepers, so what is fenced
     /// meanwhile is not called so: it may have an identifier that the ledger lacks.
     lacks_links_since: Option<LogIndex>,
-    /// For each erasure that has holders and awaits a fence, how many slots stand in its way.
-    tainted_slots: BTreeMap<usize, u16>,
     /// For each erasure whose fence waits for charts to be [set aside](crate::across::persons::set_aside), for how
     /// many orders to their holders it waits.
     fence_delays: BTreeMap<usize, u32>,
@@ -233,10 +225,7 @@ tables!(
     changes,
     holders,
     roster_digests,
-    debtors,
-    attestations,
-    purges,
-    nothing_stored,
+    debts,
     pending,
     asked_by,
     earlier_fences,
@@ -274,13 +263,4 @@ impl Erasures {
         let from_start = self.indexes.starting_at(*range.start());
         from_start.map_while(move |(id, _)| range.contains(&id).then_some(id))
     }
-}
-
-/// Every site's entry for `key`.
-fn by_site<K: Key, V: Value, const KEPT: usize>(
-    map: &Map<(K, SiteId), V, KEPT>,
-    key: K,
-) -> impl Iterator<Item = (SiteId, V)> {
-    let entries = map.group((key, SiteId(0)), |(key, _)| key);
-    entries.map(|((_, site), value)| (site, value))
 }

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use tamsin_protocol::{LogIndex, Pseudonym, SiteId};
 use tamsin_tables::{filter_map_in_parts, in_parts};
 
-use super::{Erasures, Located, by_site};
+use super::debts::Debt;
+use super::{Erasures, Located};
 
 /// A purge that is about to be taken.
 pub(crate) struct Purge {
@@ -19,17 +20,17 @@ pub(crate) struct Purge {
 impl Erasures {
     /// Where `site` attested its purge of `pseudonym`, if it did so before it had retrained.
     pub fn early_purge(&self, site: SiteId, pseudonym: Pseudonym) -> Option<LogIndex> {
-        self.purges.get((self.indexes.get(pseudonym)?, site))
+        let index = self.indexes.get(pseudonym)?;
+        self.debts.get(index as usize, site)?.purged
     }
 
     /// Each holder of the identifier at `index`, and where it first attested anything, if it has.
     fn purges(&self, index: usize) -> impl Iterator<Item = (SiteId, Option<LogIndex>)> {
-        let waiting = self
-            .waiting_for(self.located(index))
-            .map(|site| (site, None));
-        let retrained = by_site(&self.attestations, index as u32);
-        let holders = waiting.chain(retrained.map(|(site, at)| (site, Some(at))));
-        holders.map(move |(site, at)| (site, self.purges.get((index as u32, site)).or(at)))
+        let unassigned = (index >= self.assigned).then(|| self.holders_of(self.all.at(index).0));
+        let (unassigned, debts) = (unassigned.into_iter().flatten(), self.debts.of(index));
+        let debts = (debts.clone().filter(Debt::is_owed)).chain(debts.filter(|it| !it.is_owed()));
+        let debts = debts.map(|debt| (debt.site, debt.purged.or(debt.attested())));
+        unassigned.map(|site| (site, None)).chain(debts)
     }
 
     /// Where `site` first attested anything for the erased `pseudonym`, if it has.
@@ -40,11 +41,11 @@ impl Erasures {
 
     /// Whether every holder of this one identifier is known, and has purged.
     pub(super) fn is_purged(&self, index: usize) -> bool {
-        let has_purged = |site| self.purges.get((index as u32, site)).is_some();
+        let has_purged = |debt: Debt| debt.purged.is_some();
         index < self.assigned
             && self.unknown_at(index).next().is_none()
             && !self.persons.unresolved().contains(&index)
-            && self.debtors_of(index).all(has_purged)
+            && self.debts.of(index).filter(Debt::is_owed).all(has_purged)
     }
 
     /// These identifiers have taken a step, which may finish the purges of their persons.

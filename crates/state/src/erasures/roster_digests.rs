@@ -25,6 +25,15 @@ pub struct OwedListing {
     pub counted: Listing,
 }
 
+/// The exclusive or of a digest that counts a patient as `before` and one that does as `after`, if those differ.
+pub(super) fn change_of_digest(
+    pseudonym: Pseudonym,
+    before: RosterStatus,
+    after: RosterStatus,
+) -> Option<u64> {
+    (before != after).then(|| fingerprint((pseudonym, before)) ^ fingerprint((pseudonym, after)))
+}
+
 impl Erasures {
     /// The digests of the roster of `site`.
     pub fn roster_digests(&self, site: SiteId) -> RosterDigests {
@@ -46,9 +55,9 @@ impl Erasures {
     }
 
     /// What the digests of `site` count the patient of the assigned erasure at `index` as.
-    pub(super) fn counted(&self, site: SiteId, index: usize) -> RosterStatus {
-        let debt = self.debtors.find((index as u32, site));
-        debt.map_or(RosterStatus::Attested, |counted| **counted)
+    fn counted(&self, site: SiteId, index: usize) -> RosterStatus {
+        let debt = self.debts.get(index, site);
+        debt.map_or(RosterStatus::Attested, |debt| debt.counted())
     }
 
     /// Adds a listing to the digests of `site`, or takes it out again.
@@ -64,8 +73,7 @@ impl Erasures {
         before: RosterStatus,
         after: RosterStatus,
     ) {
-        if before != after {
-            let change = fingerprint((pseudonym, before)) ^ fingerprint((pseudonym, after));
+        if let Some(change) = change_of_digest(pseudonym, before, after) {
             self.change_digest(site, pseudonym, change);
         }
     }

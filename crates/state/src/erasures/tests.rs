@@ -15,7 +15,7 @@ fn accept(erasures: &mut Erasures, log_index: u64, site: SiteId, id: Pseudonym) 
     let (request, count_before) = (ErasureRequest::new(id, 0), erasures.all().len());
     let before = erasures.begin_accepting(&[request])[0];
     erasures.accept(log_index, site, (request, before), false);
-    erasures.end_accepting(count_before);
+    erasures.end_accepting(log_index, count_before);
 }
 
 const SITES: [SiteId; 3] = [SiteId(1), SiteId(2), SiteId(3)];

@@ -11,7 +11,7 @@ use tamsin_protocol::{
     Author, Evidence, LinkState, ListMark, LogIndex, PairRemark, PatientLink, Position, Pseudonym,
     Relation, Remark, SiteId, Subject, Tag, Traits,
 };
-use tamsin_tables::{List, Map, tables};
+use tamsin_tables::{List, Map, filter_map_in_parts, tables};
 
 use super::pair::Pair;
 
@@ -311,6 +311,12 @@ impl Links {
     pub(crate) fn pairs_of(&self, pseudonym: Pseudonym) -> impl Iterator<Item = Pair> {
         let others = self.neighbours(pseudonym);
         others.map(move |other| self.pair(ends(pseudonym, other)))
+    }
+
+    /// Those of `identifiers` that have neighbours. Many are searched side by side.
+    pub(crate) fn linked_among(&self, identifiers: &[Pseudonym]) -> BTreeSet<Pseudonym> {
+        let if_linked = |&id: &Pseudonym| self.neighbours(id).next().map(|_| id);
+        BTreeSet::from_iter(filter_map_in_parts(identifiers, if_linked))
     }
 
     pub(crate) fn neighbours(&self, of: Pseudonym) -> impl Iterator<Item = Pseudonym> {

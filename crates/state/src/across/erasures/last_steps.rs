@@ -8,6 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use itertools::Itertools;
 use tamsin_protocol::{Claim, Finding, LogIndex, Pseudonym, SiteId, Vocabulary};
 
 use crate::State;
@@ -109,17 +110,19 @@ impl State {
             seen.extend(across.filter(|&id| self.erasures.hold_of(id).is_some()));
         }
         let due = self.erasures.take_due(seen);
-        let (mut holds, mut remainders) = (Holds::new(self), Remainders::new(self));
+        let mut purged = self.erasures.newly_purged(&due);
+        let mut complete = self.erasures.newly_done(&due);
+        let judged = (purged.iter().map(|purge| purge.erased))
+            .merge_join_by(&complete, |one, other| one.index().cmp(&other.index()))
+            .map(|erased| erased.map_right(|it| *it).into_left().pseudonym);
+        let mut holds = Holds::among(self, &judged.collect_vec());
+        let mut remainders = Remainders::new(self);
         let mut held = Vec::new();
         let mut is_free = |erased: Located, claim| {
             let hold = holds.of(erased, claim, &mut remainders);
             held.extend(hold.map(|hold| (erased, hold)));
             hold.is_none()
         };
-        let mut purged = self.erasures.newly_purged(&due);
-        let mut complete = self.erasures.newly_done(&due);
-        let judged = purged.iter().map(|purge| &purge.erased).chain(&complete);
-        (self.persons.links).read_neighbours_ahead(judged.map(|erased| erased.pseudonym));
         purged.retain(|purge| is_free(purge.erased, Claim::Purged));
         complete.retain(|&erased| is_free(erased, Claim::Retrained));
         if self.log.vocabulary() >= Vocabulary::THIRD {

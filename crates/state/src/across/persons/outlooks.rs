@@ -22,6 +22,8 @@ pub(crate) struct Holds<'a> {
     pub(crate) has_unsure_member: bool,
     identities: Identities<'a>,
     outlooks: BTreeMap<Pseudonym, Rc<Outlook>>,
+    /// Which have neighbours, of the only erasures that will be asked about.
+    linked: Option<BTreeSet<Pseudonym>>,
     earlier: Option<legacy::Outlooks<'a>>,
 }
 
@@ -32,8 +34,19 @@ impl<'a> Holds<'a> {
             has_unsure_member: !state.unsure_members().is_empty(),
             identities: state.lasting_identities(),
             outlooks: BTreeMap::new(),
+            linked: None,
             earlier: (state.log.vocabulary() < Vocabulary::THIRD)
                 .then(|| legacy::Outlooks::new(state)),
+        }
+    }
+
+    /// The same for many questions, which must all be about these `erased` identifiers.
+    pub(crate) fn among(state: &'a State, erased: &[Pseudonym]) -> Self {
+        let links = &state.persons.links;
+        links.read_neighbours_ahead(erased.iter().copied());
+        Self {
+            linked: Some(links.linked_among(erased)),
+            ..Self::new(state)
         }
     }
 
@@ -50,7 +63,10 @@ impl<'a> Holds<'a> {
         } else if let Some(known) = self.outlooks.get(&erased) {
             return Some(Rc::clone(known));
         }
-        state.persons.links.neighbours(erased).next()?;
+        match &self.linked {
+            Some(linked) => _ = linked.get(&erased)?,
+            None => _ = state.persons.links.neighbours(erased).next()?,
+        }
         let around = state.erased_around(erased);
         let person = match around.len() > COMPARED_MAX {
             true => around,
