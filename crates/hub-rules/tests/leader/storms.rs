@@ -108,6 +108,24 @@ fn a_trail_is_given_just_the_erasures_that_its_site_took_or_holds() {
 }
 
 #[test]
+fn a_trail_has_only_as_many_pages_as_its_own_erasures_fill() {
+    let mut script = Script::new();
+    let strangers = (1..=12_000_u128).map(|number| Pseudonym(number.to_le_bytes()));
+    let named = Vec::from_iter(strangers.chain([PATIENT]));
+    script.call(BYSTANDER, Call::erase(named.clone()));
+    let pages = |site| {
+        let page_after = |place| script.hub.state().trail_page(SiteId(site), place);
+        let pages = std::iter::successors(page_after(None), |page| {
+            page_after(Some(page.reached)).filter(|_| page.has_more)
+        });
+        let pages = pages.map(|page| Vec::from_iter(page.items.iter().map(|it| it.pseudonym)));
+        Vec::from_iter(pages)
+    };
+    assert_eq!(pages(HOLDER), [[PATIENT]]);
+    assert!(pages(BYSTANDER).iter().eq(named.chunks(5_000)));
+}
+
+#[test]
 fn a_version_that_changes_a_hundred_hospitals_is_written_ahead_of_their_attestations() {
     let (mut script, sites) = (Script::founded(100), Vec::from_iter(1..=100));
     for &site in &sites {
