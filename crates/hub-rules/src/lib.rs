@@ -18,6 +18,7 @@ mod entry_builder;
 mod erasing;
 mod fan_out;
 mod fitness;
+mod foresight;
 mod gathering;
 mod handover;
 mod head_proofs;
@@ -564,17 +565,21 @@ impl Hub {
     /// The same, but `dispatch` is offered the outputs whenever urgent ones are ready. Holders and keepers
     /// can then start on a storm while the leader is still making its receipts and its reply.
     pub fn written_with(&mut self, now: Millis, dispatch: Dispatch) {
-        let entry = match self.in_flight.take() {
-            Some(Write::Append(_, entry)) => Some(entry),
+        let appended = match self.in_flight.take() {
+            Some(Write::Append(log_index, entry)) => Some((log_index, entry)),
             Some(Write::Touch(_)) => None,
             None => return,
         };
         let quiet_ms = now.saturating_sub(self.grown_at);
-        if let Some(entry) = &entry {
-            self.state.apply(entry);
+        if let Some((log_index, entry)) = &appended {
+            // Otherwise it was foreseen.
+            if self.state.last_index() < *log_index {
+                self.state.apply(entry);
+            }
             self.grown_at = now;
             self.sightings.note(&self.state, now);
         }
+        let entry = appended.map(|(_, entry)| entry);
         self.vacancy = entry.as_ref().and_then(Vacancy::left_by);
         if self.vacancy.is_some() {
             self.follow(now);

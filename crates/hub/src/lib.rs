@@ -9,6 +9,7 @@ mod changeover;
 mod database;
 mod driver;
 mod error;
+mod foresight;
 mod freshness;
 mod health;
 mod input;

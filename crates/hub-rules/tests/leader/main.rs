@@ -18,6 +18,7 @@ mod earlier_release;
 mod effort;
 mod eras;
 mod erasure;
+mod foresight;
 mod grants;
 mod held_back;
 mod histories;

@@ -8,7 +8,29 @@ use tamsin_tables::{PART_ROWS, THREADS_MAX};
 
 use crate::{State, ends};
 
+/// Fewer steps of erasures than this take under 10 ms, which is about what the changes to a copy cost more.
+const COPIED_STEPS_MIN: usize = 4_096;
+/// A clone has lists of its own of the open erasures. So many of those cost less than half as much as a step.
+const OPEN_A_STEP_MAX: usize = 16;
+
 impl State {
+    /// Whether applying `entry` takes so long that another thread should do it, on a clone.
+    pub fn is_worth_a_copy(&self, entry: &Entry) -> bool {
+        let erasures = &self.erasures;
+        let steps = entry.events.iter().map(|event| match event {
+            Event::Erase { requests, .. } => requests.len(),
+            Event::Attest { attestation, .. } => attestation.pseudonyms().count(),
+            Event::Publish(version) => {
+                let changes = version.changes.iter();
+                let cleared = changes.map(|it| erasures.cleared_by(it.site, it.slot.clean_through));
+                cleared.sum()
+            }
+            Event::Fence { .. } => erasures.unfenced_count(),
+            _ => 0,
+        });
+        steps.sum::<usize>() >= COPIED_STEPS_MIN.max(erasures.open_count() / OPEN_A_STEP_MAX)
+    }
+
     /// Reads ahead whether these identifiers are erased, and what they are linked to.
     pub fn read_ahead(&self, identifiers: impl Iterator<Item = Pseudonym> + Clone) {
         self.erasures.read_indexes_ahead(identifiers.clone());

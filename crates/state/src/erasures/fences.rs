@@ -23,6 +23,19 @@ impl Erasures {
         }
     }
 
+    /// How many erasures [`Self::clear`] would go through.
+    pub(crate) fn cleared_by(&self, site: SiteId, through: LogIndex) -> usize {
+        let pending = self.pending.get(&site);
+        pending.map_or(0, |it| {
+            it.uncleared.partition_point(|&(at, _)| at <= through)
+        })
+    }
+
+    /// How many are cleared and not fenced.
+    pub(crate) fn unfenced_count(&self) -> usize {
+        self.unfenced.len()
+    }
+
     pub(crate) fn fence(&mut self, log_index: LogIndex, watermark: LogIndex) {
         let mut fenced = Vec::new();
         while let Some(index) = self

@@ -89,6 +89,11 @@ impl Erasures {
         open.map_while(move |(id, erasure)| (erasure.accepted <= log_index).then_some(id))
     }
 
+    /// How many are not complete, whether or not they were asked for.
+    pub(crate) fn open_count(&self) -> usize {
+        self.open.len() + self.open_linked.len()
+    }
+
     /// The indexes in [`Self::all`] of those asked for and not complete.
     pub fn open_indexes(&self) -> &BTreeSet<usize> {
         &self.open
