@@ -34,7 +34,8 @@ pub use map::Map;
 pub use memory::{MemoryDatabase, MemoryShelf};
 pub use parts::{PART_ROWS, THREADS_MAX, filter_map_in_parts, in_parts, map_in_parts, on_threads};
 pub use saving::{
-    Batch, RawRow, Snapshot, Table, TableId, Tables, adopt, attach, freeze, unsaved_rows, write,
+    Batch, RawRow, Snapshot, Table, TableId, Tables, adopt, attach, freeze, take_ids, unsaved_rows,
+    write,
 };
 pub use scratch::{Scratch, Shelf};
 pub use set::Set;

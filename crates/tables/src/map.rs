@@ -288,6 +288,10 @@ impl<K: Key, V: Value, const KEPT: usize> Table for Map<K, V, KEPT> {
         self.id
     }
 
+    fn take_id(&mut self) -> Option<TableId> {
+        self.id.take()
+    }
+
     fn unsaved_rows(&self) -> usize {
         self.unsaved.len()
     }

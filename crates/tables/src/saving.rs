@@ -49,6 +49,8 @@ pub trait Batch {
 pub trait Table {
     /// Its number, once it has been frozen.
     fn id(&self) -> Option<TableId>;
+    /// See [`take_ids`].
+    fn take_id(&mut self) -> Option<TableId>;
     /// See [`unsaved_rows`].
     fn unsaved_rows(&self) -> usize;
     /// See [`freeze`].
@@ -100,6 +102,13 @@ fn tables_of(owner: &mut impl Tables) -> Vec<&mut dyn Table> {
     let mut found = Vec::new();
     owner.list_tables(&mut found);
     found
+}
+
+/// Returns the tables' numbers, in an order that is the same for equal owners. Those are then serialized
+/// alike, whenever each was saved. `owner` is of no other use afterwards.
+pub fn take_ids(owner: &mut impl Tables) -> Vec<Option<TableId>> {
+    let tables = tables_of(owner).into_iter();
+    tables.map(|table| table.take_id()).collect()
 }
 
 /// How many rows have changed since the last [`freeze`].
