@@ -153,6 +153,10 @@ impl<T: Value, const KEPT: usize> Table for List<T, KEPT> {
         self.rows.id()
     }
 
+    fn take_id(&mut self) -> Option<TableId> {
+        self.rows.take_id()
+    }
+
     fn unsaved_rows(&self) -> usize {
         self.rows.unsaved_rows() + self.changed_rows
     }
