@@ -8,15 +8,23 @@
 #[path = "../tests/leader/script.rs"]
 mod script;
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::hint::black_box;
+use std::thread;
 
 use itertools::Itertools;
 use rustix::time::{ClockId, clock_gettime};
 use script::Script;
+use tamsin_hub_rules::Dispatch;
 use tamsin_protocol::trail::TrailPlace;
 use tamsin_protocol::*;
 use tamsin_state::State;
+
+thread_local! {
+    /// How long other threads have spent on applying entries during this step.
+    static BESIDE_MS: Cell<f64> = const { Cell::new(0.0) };
+}
 
 /// How long this thread has run.
 fn now_ms() -> f64 {
@@ -24,22 +32,25 @@ fn now_ms() -> f64 {
     time.tv_sec as f64 * 1e3 + time.tv_nsec as f64 / 1e6
 }
 
-/// The milliseconds that each step took in each round.
+/// The milliseconds that each step took in each round, on the leader's thread and beside the writes.
 #[derive(Default)]
-struct Steps(Vec<(&'static str, f64)>);
+struct Steps(Vec<(&'static str, [f64; 2])>);
 
 impl Steps {
     fn time<T>(&mut self, name: &'static str, work: impl FnOnce() -> T) {
         let start_ms = now_ms();
         black_box(work());
-        self.0.push((name, now_ms() - start_ms));
+        self.0.push((name, [now_ms() - start_ms, BESIDE_MS.take()]));
     }
 
     fn print_medians(&self) {
         for name in self.0.iter().map(|&(name, _)| name).unique() {
-            let times = self.0.iter().filter(|(other, _)| *other == name);
-            let times = times.map(|&(_, ms)| ms).sorted_by(f64::total_cmp);
-            println!("{:8.1} ms  {name}", times.as_slice()[times.len() / 2]);
+            let [own, beside] = [0, 1].map(|thread| {
+                let times = self.0.iter().filter(|(other, _)| *other == name);
+                let times = times.map(|(_, ms)| ms[thread]).sorted_by(f64::total_cmp);
+                times.as_slice()[times.len() / 2]
+            });
+            println!("{own:8.1} ms, and {beside:5.1} beside the writes  {name}");
         }
     }
 }
@@ -68,7 +79,23 @@ fn deliver(script: &mut Script, messages: Vec<(u16, ToHub)>) {
     for (site, message) in messages {
         script.hub.receive(script.now, site.into(), message);
     }
-    script.write_all();
+    write_all(script);
+}
+
+fn write_all(script: &mut Script) {
+    while script.write_once_with(|script| write(script, &mut |_| {})) {}
+}
+
+/// Ends the write in flight as a hub does, which applies a large entry on another thread.
+fn write(script: &mut Script, dispatch: Dispatch) {
+    let Some(apply) = script.hub.foresee() else {
+        return script.hub.written_with(script.now, dispatch);
+    };
+    let timed = thread::spawn(|| (now_ms(), apply(), now_ms()));
+    let (start_ms, foreseen, end_ms) = timed.join().unwrap();
+    BESIDE_MS.set(BESIDE_MS.get() + end_ms - start_ms);
+    let before = script.hub.written_as(script.now, foreseen, dispatch);
+    thread::spawn(|| drop(before)).join().unwrap();
 }
 
 fn follow_trail(state: &State, site: u16, mut place: Option<TrailPlace>) -> Option<TrailPlace> {
@@ -91,17 +118,16 @@ fn storm(script: &mut Script, steps: &mut Steps, sites: &[u16], patients: &[Pseu
     });
     let mut moments = vec![now_ms()];
     steps.time("apply it, copy it and reply", || {
-        script
-            .hub
-            .written_with(script.now, &mut |_| moments.push(now_ms()));
-        script.write_all();
+        write(script, &mut |_| moments.push(now_ms()));
+        write_all(script);
     });
+    steps.0.push((
+        "(of which until holders are told)",
+        [moments[1] - moments[0], 0.0],
+    ));
     steps
         .0
-        .push(("(of which until holders are told)", moments[1] - moments[0]));
-    steps
-        .0
-        .push(("(and until keepers are)", moments[2] - moments[0]));
+        .push(("(and until keepers are)", [moments[2] - moments[0], 0.0]));
 
     let erasures = script.hub.state().erasures();
     let erased_at = erasures.get(patients[0]).unwrap().accepted;
@@ -158,6 +184,9 @@ fn main() {
     let (sites, mut steps) = (Vec::from_iter(1..=sites as u16), Steps::default());
     for some in patients.chunks(size).take(rounds) {
         script.pass(2_000, &sites);
+        steps.time("(a thousand idle steps)", || {
+            (0..1_000).for_each(|_| _ = script.write_once())
+        });
         script.said.clear();
         script.entries.clear();
         storm(&mut script, &mut steps, &sites, some);

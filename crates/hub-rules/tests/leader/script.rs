@@ -244,12 +244,17 @@ impl Script {
 
     /// One turn of the leader. Returns whether it did anything.
     pub fn write_once(&mut self) -> bool {
+        self.write_once_with(|script| script.hub.written(script.now))
+    }
+
+    /// The same, but `succeed` tells the leader that its write is durable.
+    pub fn write_once_with(&mut self, succeed: impl FnOnce(&mut Self)) -> bool {
         let write = self.hub.next_write(self.now, self.now + self.wall_ahead_ms);
         if let Some(Write::Append(_, entry)) = &write {
             self.entries.push(entry.clone());
         }
         if write.is_some() {
-            self.hub.written(self.now);
+            succeed(self);
         }
         let outputs = self.hub.take_outputs();
         let was_busy = write.is_some() || !outputs.is_empty();
