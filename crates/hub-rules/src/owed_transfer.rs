@@ -23,8 +23,8 @@ pub(super) struct OwedTransfer {
     pub(super) changes: BTreeMap<usize, u64>,
     /// Every value that each of those changes has had.
     earlier_changes: BTreeSet<(usize, u64)>,
-    /// What the digests count the site's unsure patients as, if they are among the sent erasures.
-    pub(super) unsure: Vec<Listing>,
+    /// The sent erasures of patients whom the site is unsure of.
+    pub(super) unsure: Vec<OwedListing>,
     /// The stays among the sent erasures, oldest first.
     stays: Vec<StaysDigest>,
     /// The ids of those stays.
@@ -61,17 +61,18 @@ impl OwedTransfer {
         let next = self.unsent(state).nth(PART_ERASURES)?;
         let part = Vec::from_iter(self.rest(state).take(PART_ERASURES));
         (self.next, self.sent) = (next, self.sent + part.len());
-        for &OwedListing { listing, counted } in &part {
+        for &erasure in &part {
+            let OwedListing { listing, counted } = erasure;
             let (id, _) = listing;
             self.stays.extend(id.is_stay().then(|| StaysDigest::of(id)));
             self.sent_stays.extend(id.is_stay().then_some(id));
             if unsure.contains(&id) {
-                self.unsure.push(counted);
+                self.unsure.push(erasure);
                 continue;
             }
             let bucket = bucket_of(id, buckets);
             let change = self.changes.entry(bucket).or_default();
-            *change ^= fingerprint(counted) ^ fingerprint(listing);
+            *change ^= counted ^ fingerprint(listing);
             self.earlier_changes.insert((bucket, *change));
         }
         Some(part.iter().map(|erasure| erasure.listing).collect())

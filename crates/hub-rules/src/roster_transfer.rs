@@ -141,12 +141,9 @@ impl RosterTransfer {
         let (owed_and_unsure, owed): (Vec<_>, Vec<_>) = owed
             .into_iter()
             .partition(|erasure| unsure.remove(&erasure.listing.0));
-        for &counted in &self.owed.unsure {
-            unsure.remove(&counted.0);
-            digests.toggle(counted);
-        }
-        for erasure in owed_and_unsure {
-            digests.toggle(erasure.counted);
+        for erasure in self.owed.unsure.iter().chain(&owed_and_unsure) {
+            unsure.remove(&erasure.listing.0);
+            digests.0[bucket_of(erasure.listing.0, count)] ^= erasure.counted;
         }
         for pseudonym in unsure.into_iter().filter(|id| roster.contains(&id.0)) {
             let listing = (pseudonym, state.erasures().listing(site, pseudonym));
@@ -164,9 +161,9 @@ impl RosterTransfer {
             once_heard.0[bucket] ^= change;
         }
         for erasure in owed {
-            once_heard.toggle(erasure.counted);
-            once_heard.toggle(erasure.listing);
             let bucket = bucket_of(erasure.listing.0, count);
+            once_heard.0[bucket] ^= erasure.counted;
+            once_heard.toggle(erasure.listing);
             is_current[bucket] |= once_heard.0[bucket] == self.copy.0[bucket];
         }
         let buckets = digests.0.into_iter().enumerate();

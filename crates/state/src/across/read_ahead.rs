@@ -10,7 +10,7 @@ use crate::{State, ends};
 
 /// Fewer steps of erasures than this take under 10 ms, which is about what the changes to a copy cost more.
 const COPIED_STEPS_MIN: usize = 4_096;
-/// A clone has lists of its own of the open erasures. So many of those cost less than half as much as a step.
+/// A clone copies the lists of open erasures when it changes them. So many of those cost less than half as much as a step.
 const OPEN_A_STEP_MAX: usize = 16;
 
 impl State {

@@ -71,8 +71,7 @@ impl Erasures {
 
     /// An identifier that went with its person enters the lists when somebody asks for it by name.
     fn accept_again(&mut self, log_index: LogIndex, index: usize, request: ErasureRequest) {
-        self.open_by_age.remove(&self.age(index));
-        self.aging.remove(&self.age(index));
+        self.forget_age(self.age(index));
         let erasure = &mut self.all.at_mut(index).1;
         // Only earlier releases wrote an earlier time here, and what they then reported must stand.
         erasure.accepted_ms = request.accepted_ms.min(erasure.accepted_ms);
@@ -119,8 +118,7 @@ impl Erasures {
             (erasure.accepted, erasure.taken_at) = (log_index, site);
         }
         self.note_askers(&[index]);
-        if self.open_by_age.remove(&age).is_some() {
-            self.aging.remove(&age);
+        if self.forget_age(age) {
             self.set_open(log_index, &[index]);
         }
         may_move

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tamsin_protocol::{LogIndex, RosterStatus, SiteId};
+use tamsin_protocol::{Listing, LogIndex, RosterStatus, SiteId, fingerprint};
 use tamsin_tables::{List, tables};
 
 /// What one holder owes for one erasure.
@@ -20,9 +20,7 @@ pub(super) struct Debt {
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) enum Retraining {
-    /// With what the [digests](super::roster_digests) count the patient as meanwhile. That is `Attested`
-    /// for a stay, and for a patient who came back on the roster after the erasure.
-    Owed(RosterStatus),
+    Owed(Counted),
     Attested {
         log_index: LogIndex,
         /// Whether the site had only enrolled the patient, and stored nothing.
@@ -30,12 +28,34 @@ pub(super) enum Retraining {
     },
 }
 
+/// What the [digests](super::roster_digests) count an erased patient as, while the site owes the erasure.
+/// It is `Attested` for a stay, and for a patient who came back on the roster after the erasure.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Counted {
+    /// It stands for the site's seal, with which a storm's debts would outgrow the processor's cache.
+    pub(super) fingerprint: u64,
+    /// Whether there is a seal, if the patient is counted as `Held`.
+    pub(super) has_confirmed: Option<bool>,
+}
+
+impl From<Listing> for Counted {
+    fn from(listing: Listing) -> Self {
+        Self {
+            fingerprint: fingerprint(listing),
+            has_confirmed: match listing.1 {
+                RosterStatus::Held(seal) => Some(seal.is_some()),
+                _ => None,
+            },
+        }
+    }
+}
+
 impl Debt {
-    pub(super) fn new(site: SiteId, counted: RosterStatus) -> Self {
+    pub(super) fn new(site: SiteId, counted: Listing) -> Self {
         Self {
             site,
             purged: None,
-            retraining: Retraining::Owed(counted),
+            retraining: Retraining::Owed(counted.into()),
         }
     }
 
@@ -58,11 +78,11 @@ impl Debt {
         }
     }
 
-    /// What the digests of the holder count the patient as.
-    pub(super) fn counted(&self) -> RosterStatus {
+    /// Nothing once the holder has attested.
+    pub(super) fn counted(&self) -> Option<Counted> {
         match self.retraining {
-            Retraining::Owed(counted) => counted,
-            Retraining::Attested { .. } => RosterStatus::Attested,
+            Retraining::Owed(counted) => Some(counted),
+            Retraining::Attested { .. } => None,
         }
     }
 

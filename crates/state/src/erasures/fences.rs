@@ -1,5 +1,7 @@
 //! How the versions that owe something to an identifier go out of service.
 
+use std::sync::Arc;
+
 use tamsin_protocol::{LogIndex, Pseudonym, SiteId, Stage};
 
 use super::{Erasure, Erasures, Fence};
@@ -7,7 +9,7 @@ use super::{Erasure, Erasures, Fence};
 impl Erasures {
     /// The version at `log_index` owes nothing to the pending erasures of `site` up to `through`.
     pub(crate) fn clear(&mut self, log_index: LogIndex, site: SiteId, through: LogIndex) {
-        let uncleared = &mut self.pending.entry(site).or_default().uncleared;
+        let uncleared = Arc::make_mut(&mut self.pending.entry(site).or_default().uncleared);
         while let Some((_, index)) = uncleared.pop_front_if(|(erased_at, _)| *erased_at <= through)
         {
             let slots = self

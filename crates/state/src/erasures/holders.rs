@@ -2,14 +2,14 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use itertools::Either;
 use tamsin_protocol::{
-    Attestation, Claim, LogIndex, Pseudonym, RosterStatus, SiteId, StaysDigest, Work,
+    Attestation, Claim, LogIndex, Pseudonym, RosterStatus, SiteId, StaysDigest, Work, fingerprint,
 };
 
 use super::debts::{Debt, Retraining};
-use super::roster_digests::change_of_digest;
 use super::{ErasureKey, Erasures, Located};
 
 impl Erasures {
@@ -32,7 +32,7 @@ impl Erasures {
                     self.earlier_fences.insert(key, fence.cleared);
                 }
                 self.add_pending(log_index, site, &[index]);
-                (self.debts).add(index, Debt::new(site, RosterStatus::Attested));
+                (self.debts).add(index, Debt::new(site, (pseudonym, RosterStatus::Attested)));
                 self.toggle_listing(site, (pseudonym, RosterStatus::Owed));
                 gained.push(index);
             }
@@ -81,8 +81,9 @@ impl Erasures {
             pending.stays_digest = pending.stays_digest + StaysDigest::of(id);
         }
         pending.held.extend(indexes);
-        (pending.uncleared).extend(indexes.iter().map(|&index| (log_index, index)));
-        pending.owed.extend(indexes);
+        Arc::make_mut(&mut pending.uncleared)
+            .extend(indexes.iter().map(|&index| (log_index, index)));
+        Arc::make_mut(&mut pending.owed).extend(indexes);
     }
 
     /// The slot of `site` is not clean until the site has acted on the entry at `log_index`.
@@ -117,25 +118,26 @@ impl Erasures {
                     purged.push(index);
                 }
                 Claim::Retrained => {
-                    let counted = debt.counted();
+                    let counted = debt.counted().expect("the site owes the erasure");
                     // A site that has confirmed records has held them, whatever it says now.
                     let stored_nothing = has_stored_nothing
-                        && match counted {
-                            RosterStatus::Held(seal) => seal.is_none(),
-                            _ => has_said_so_before(pseudonym),
+                        && match counted.has_confirmed {
+                            Some(has_confirmed) => !has_confirmed,
+                            None => has_said_so_before(pseudonym),
                         };
                     debt.retraining = Retraining::Attested {
                         log_index,
                         stored_nothing,
                     };
-                    let change = change_of_digest(pseudonym, counted, RosterStatus::Attested);
-                    changes.extend(change.map(|change| (pseudonym, change)));
+                    let after = fingerprint((pseudonym, RosterStatus::Attested));
+                    changes.push((pseudonym, counted.fingerprint ^ after));
                     attested.push(index);
                 }
             }
         }
         if let Some(pending) = self.pending.get_mut(&site) {
-            attested.iter().for_each(|it| _ = pending.owed.remove(it));
+            let owed = Arc::make_mut(&mut pending.owed);
+            attested.iter().for_each(|index| _ = owed.remove(index));
         }
         changes.sort_unstable();
         self.change_digests(site, &changes);
@@ -153,7 +155,7 @@ impl Erasures {
             .pending
             .get(&site)
             .into_iter()
-            .flat_map(|pending| &pending.owed);
+            .flat_map(|pending| &*pending.owed);
         let waiting = self.persons.dependents(owed.copied()).into_iter();
         let waiting = waiting.filter(|index| self.open.contains(index));
         let unknown = (first_unknown.into_iter()).flat_map(|&first| self.open.range(first..));
@@ -219,7 +221,7 @@ impl Erasures {
     pub fn listing(&self, site: SiteId, key: impl ErasureKey) -> RosterStatus {
         match self.assigned_index(key) {
             Some(index) => self.listing_at(site, index),
-            None => (self.holding(site, key.pseudonym())).unwrap_or(RosterStatus::Held(None)),
+            None => RosterStatus::Held(self.holding(site, key.pseudonym()).flatten()),
         }
     }
 

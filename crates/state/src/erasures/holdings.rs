@@ -7,7 +7,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use tamsin_protocol::{Pseudonym, RosterStatus, Seal, SiteId, fingerprint};
+use tamsin_protocol::{Listing, Pseudonym, RosterStatus, Seal, SiteId, fingerprint};
 use tamsin_tables::in_parts;
 
 use super::Erasures;
@@ -35,22 +35,20 @@ impl Erasures {
         row.flat_map(|row| (0..row.len()).map(move |place| row[place].0))
     }
 
-    /// `Held`, if `site` has `pseudonym` on its roster from before any erasure, and has yet to attest one.
-    pub(super) fn holding(&self, site: SiteId, pseudonym: Pseudonym) -> Option<RosterStatus> {
-        let Some(row) = self.holders.find(pseudonym) else {
-            let index = self.assigned_index(pseudonym)?;
-            let counted = self.debts.get(index, site)?.counted();
-            return matches!(counted, RosterStatus::Held(_)).then_some(counted);
-        };
+    /// What `site` has last confirmed of a patient whose erasure is not assigned, if it has enrolled them.
+    pub(super) fn holding(&self, site: SiteId, pseudonym: Pseudonym) -> Option<Option<Seal>> {
+        let row = self.holders.find(pseudonym)?;
         let &(_, seal) = row.iter().find(|&&(holder, _)| holder == site)?;
-        Some(RosterStatus::Held(seal))
+        Some(seal)
     }
 
     /// Whether `site`, which has yet to attest, has confirmed records of `pseudonym`. Nothing if the ledger
     /// keeps no confirmations of it, as of a stay or of a patient who came back on the roster after the erasure.
     pub(crate) fn has_confirmed(&self, site: SiteId, pseudonym: Pseudonym) -> Option<bool> {
-        let holding = self.holding(site, pseudonym)?;
-        Some(holding != RosterStatus::Held(None))
+        match self.assigned_index(pseudonym) {
+            Some(index) => self.debts.get(index, site)?.counted()?.has_confirmed,
+            None => Some(self.holding(site, pseudonym)?.is_some()),
+        }
     }
 
     /// Adds `site` to the holders of these patients. Returns, in order, those whose erasures are assigned,
@@ -102,10 +100,13 @@ impl Erasures {
         });
         seals.retain(|(pseudonym, _)| without_row.binary_search(pseudonym).is_ok());
         for (pseudonym, &seal) in seals {
-            if let Some(before) = self.holding(site, pseudonym) {
-                let after = RosterStatus::Held(Some(seal));
-                self.relist(site, pseudonym, before, after);
-                self.count_as(self.index_of(pseudonym), site, after);
+            if let Some(index) = self.assigned_index(pseudonym)
+                && let Some(before) = self.debts.get(index, site).and_then(|it| it.counted())
+                && before.has_confirmed.is_some()
+            {
+                let after = (pseudonym, RosterStatus::Held(Some(seal)));
+                self.relist(site, before, after);
+                self.count_as(index, site, after);
             }
         }
     }
@@ -148,15 +149,15 @@ impl Erasures {
         }
         // An earlier event of the same entry may have erased the patient, and that stays owed.
         if let Some(index) = self.assigned_index(pseudonym) {
-            self.count_as(index, site, RosterStatus::Attested);
+            self.count_as(index, site, (pseudonym, RosterStatus::Attested));
         }
         self.toggle_listing(site, (pseudonym, RosterStatus::Held(None)));
     }
 
     /// Changes what the digests count the erased patient at `index` as, if `site` owes that erasure.
-    fn count_as(&mut self, index: usize, site: SiteId, counted: RosterStatus) {
+    fn count_as(&mut self, index: usize, site: SiteId, counted: Listing) {
         if let Some(debt) = self.debts.get_mut(index, site).filter(|it| it.is_owed()) {
-            debt.retraining = Retraining::Owed(counted);
+            debt.retraining = Retraining::Owed(counted.into());
         }
     }
 
@@ -171,25 +172,22 @@ impl Erasures {
             for &(pseudonym, index) in part {
                 let row = self.holders.find_once(pseudonym);
                 let row = row.iter().flat_map(|row| row.iter());
-                debts.extend(
-                    row.map(|&(site, seal)| (index, Debt::new(site, RosterStatus::Held(seal)))),
-                );
+                debts.extend(row.map(|&(site, seal)| {
+                    (
+                        index,
+                        Debt::new(site, (pseudonym, RosterStatus::Held(seal))),
+                    )
+                }));
             }
             debts
         });
         let mut rows = vec![&[][..]; patients.len()];
-        let mut held = Vec::with_capacity(patients.len());
         for row in (parts.iter()).flat_map(|part| part.chunk_by(|one, next| one.0 == next.0)) {
             rows[row[0].0 - indexes.start] = row;
         }
         let has_row = |&&(_, index): &&(Pseudonym, usize)| !rows[index - indexes.start].is_empty();
-        held.extend(
-            patients
-                .iter()
-                .filter(has_row)
-                .map(|&(pseudonym, _)| pseudonym),
-        );
-        self.holders.remove_all(held);
+        let held = patients.iter().filter(has_row);
+        (self.holders).remove_all(held.map(|&(pseudonym, _)| pseudonym).collect());
 
         let mut holders = Vec::with_capacity(parts.iter().map(Vec::len).sum());
         for (index, row) in indexes.zip(rows) {
@@ -213,11 +211,13 @@ impl Erasures {
         enrolled: impl Iterator<Item = Debt>,
     ) -> Option<Debt> {
         let (pseudonym, erasure) = self.all.at(index);
-        let mut own = Debt::new(erasure.asked_at, RosterStatus::Attested);
+        let attested = (pseudonym, RosterStatus::Attested);
+        let mut own = Debt::new(erasure.asked_at, attested);
         for debt in enrolled {
-            match debt.site == own.site {
-                true => own = debt,
-                false => self.relist(debt.site, pseudonym, debt.counted(), RosterStatus::Attested),
+            if debt.site == own.site {
+                own = debt;
+            } else if let Some(counted) = debt.counted() {
+                self.relist(debt.site, counted, attested);
             }
         }
         (own.site != SiteId::UNKNOWN).then_some(own)

@@ -1,8 +1,8 @@
 //! The lists of open, complete and changed erasures that the overview and the keepers read.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::mem::take;
 use std::ops::Range;
+use std::sync::Arc;
 
 use itertools::{Either, Itertools};
 use tamsin_protocol::{LogIndex, Pseudonym, SiteId};
@@ -17,14 +17,16 @@ impl Erasures {
         self.open_linked.extend(linked);
         let indexes = ages.iter().map(|&(_, index)| index);
         let opened = ages.iter().map(|&age| (age, log_index));
-        if self.are_many(&ages) {
-            self.open.append(&mut indexes.collect());
-            self.open_by_age.append(&mut opened.collect());
-            self.aging.append(&mut ages.into_iter().collect());
+        let are_many = self.are_many(&ages);
+        let (open, by_age) = (Arc::make_mut(&mut self.open), &mut self.open_by_age);
+        if are_many {
+            open.append(&mut indexes.collect());
+            Arc::make_mut(by_age).append(&mut opened.collect());
+            Arc::make_mut(&mut self.aging).append(&mut ages.into_iter().collect());
         } else {
-            self.open.extend(indexes);
-            self.open_by_age.extend(opened);
-            self.aging.extend(ages);
+            open.extend(indexes);
+            Arc::make_mut(by_age).extend(opened);
+            Arc::make_mut(&mut self.aging).extend(ages);
         }
     }
 
@@ -34,19 +36,24 @@ impl Erasures {
         linked.iter().for_each(|it| _ = self.open_linked.remove(it));
         if self.are_many(&ages) {
             let is_open = |index: usize| self.all.at(index).1.completed == 0;
-            let open = take(&mut self.open).into_iter();
-            self.open = open.filter(|&index| is_open(index)).collect();
-            let by_age = take(&mut self.open_by_age).into_iter();
-            self.open_by_age = by_age.filter(|&(age, _)| is_open(age.1)).collect();
-            let aging = take(&mut self.aging).into_iter();
-            self.aging = aging.filter(|age| is_open(age.1)).collect();
+            let open = self.open.iter().copied();
+            self.open = Arc::new(open.filter(|&index| is_open(index)).collect());
+            let by_age = self.open_by_age.iter().map(|(&age, &opened)| (age, opened));
+            self.open_by_age = Arc::new(by_age.filter(|&(age, _)| is_open(age.1)).collect());
+            let aging = self.aging.iter().copied();
+            self.aging = Arc::new(aging.filter(|age| is_open(age.1)).collect());
         } else {
             for age in ages {
-                self.open.remove(&age.1);
-                self.open_by_age.remove(&age);
-                self.aging.remove(&age);
+                Arc::make_mut(&mut self.open).remove(&age.1);
+                self.forget_age(age);
             }
         }
+    }
+
+    /// Returns whether an open erasure had that `age`.
+    pub(super) fn forget_age(&mut self, age: Age) -> bool {
+        Arc::make_mut(&mut self.aging).remove(&age);
+        Arc::make_mut(&mut self.open_by_age).remove(&age).is_some()
     }
 
     /// The ages of those of `indexes` that were asked for, and the others.
@@ -64,7 +71,8 @@ impl Erasures {
 
     /// The erasure of `pseudonym` was complete in a lost history, and so cannot become overdue.
     pub(crate) fn stop_aging(&mut self, pseudonym: Pseudonym) {
-        self.aging.remove(&self.age(self.index_of(pseudonym)));
+        let age = self.age(self.index_of(pseudonym));
+        Arc::make_mut(&mut self.aging).remove(&age);
     }
 
     /// An addendum of `pseudonym` has changed, so sites need new copies of its completion.
@@ -144,7 +152,7 @@ impl Erasures {
     /// the keepers get its times. A ledger that never `had_keepers` counts nothing, so earlier releases'
     /// bookmarks keep their meaning.
     pub(crate) fn note_steps(&mut self, had_keepers: bool) {
-        let stepped = take(&mut self.stepped);
+        let stepped = std::mem::take(&mut self.stepped);
         if !had_keepers {
             return;
         }

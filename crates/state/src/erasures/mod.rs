@@ -26,6 +26,7 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 pub(crate) use holds::Hold;
 use imbl::OrdSet;
@@ -127,9 +128,9 @@ struct PendingErasures {
     stays: Map<Pseudonym, (), { 1 << 12 }>,
     stays_digest: StaysDigest,
     /// Those that the site's slot may still owe something to, oldest first.
-    uncleared: VecDeque<(LogIndex, usize)>,
+    uncleared: Arc<VecDeque<(LogIndex, usize)>>,
     /// The indexes in `Erasures::all` of those that the site has not attested.
-    owed: BTreeSet<usize>,
+    owed: Arc<BTreeSet<usize>>,
 }
 
 tables!(PendingErasures: held, stays);
@@ -144,9 +145,9 @@ pub struct Erasures {
     /// How many of `all` have been assigned to their holders.
     assigned: usize,
     /// The indexes in `all` of those that were asked for, and are not complete.
-    open: BTreeSet<usize>,
+    open: Arc<BTreeSet<usize>>,
     /// The [`Age`] of each of `open`, and the log index at which it was last opened.
-    open_by_age: BTreeMap<Age, LogIndex>,
+    open_by_age: Arc<BTreeMap<Age, LogIndex>>,
     /// The indexes of the incomplete erasures that were not asked for.
     open_linked: BTreeSet<usize>,
     /// The indexes of those that were asked for and are complete, in order of completion.
@@ -155,7 +156,7 @@ pub struct Erasures {
     completions: List<u32>,
     /// Those of `open_by_age` that may not have been complete in a lost history. After a recovery,
     /// the others are nearly all, and counting the overdue must not go through them.
-    aging: BTreeSet<Age>,
+    aging: Arc<BTreeSet<Age>>,
     persons: ErasedPersons,
     /// The position and index of each of [`ErasedPersons::unresolved`].
     unresolved_in_order: BTreeSet<(Position, usize)>,

@@ -6,10 +6,11 @@
 use std::sync::Arc;
 
 use tamsin_protocol::{
-    BUCKETS_MAX, Listing, Pseudonym, RosterDigests, RosterStatus, SiteId, bucket_of, fingerprint,
+    BUCKETS_MAX, Listing, Pseudonym, RosterDigests, SiteId, bucket_of, fingerprint,
 };
 
 use super::Erasures;
+use super::debts::Counted;
 
 /// Each row of the table has so many digests, so that a welcome reads few rows and a storm changes few.
 const DIGESTS_PER_ROW: usize = 128;
@@ -18,20 +19,12 @@ const DIGESTS_PER_ROW: usize = 128;
 pub(super) type DigestRow = Arc<[u64]>;
 
 /// An erasure whose retraining a site has yet to attest.
+#[derive(Clone, Copy)]
 pub struct OwedListing {
     /// The patient, and what the site is told of them.
     pub listing: Listing,
-    /// What the digests count the patient as. That is what the site knew before the erasure.
-    pub counted: Listing,
-}
-
-/// The exclusive or of a digest that counts a patient as `before` and one that does as `after`, if those differ.
-pub(super) fn change_of_digest(
-    pseudonym: Pseudonym,
-    before: RosterStatus,
-    after: RosterStatus,
-) -> Option<u64> {
-    (before != after).then(|| fingerprint((pseudonym, before)) ^ fingerprint((pseudonym, after)))
+    /// The [`fingerprint`] that the digests have for the patient. That is what the site knew before the erasure.
+    pub counted: u64,
 }
 
 impl Erasures {
@@ -48,16 +41,11 @@ impl Erasures {
     /// How the erasure at `index` is listed for `site`, which owes it.
     pub fn owed_listing(&self, site: SiteId, index: usize) -> OwedListing {
         let (pseudonym, _) = self.all.at(index);
+        let counted = self.debts.get(index, site).and_then(|debt| debt.counted());
         OwedListing {
             listing: (pseudonym, self.listing_at(site, index)),
-            counted: (pseudonym, self.counted(site, index)),
+            counted: counted.expect("the site owes the erasure").fingerprint,
         }
-    }
-
-    /// What the digests of `site` count the patient of the assigned erasure at `index` as.
-    fn counted(&self, site: SiteId, index: usize) -> RosterStatus {
-        let debt = self.debts.get(index, site);
-        debt.map_or(RosterStatus::Attested, |debt| debt.counted())
     }
 
     /// Adds a listing to the digests of `site`, or takes it out again.
@@ -65,17 +53,9 @@ impl Erasures {
         self.change_digest(site, listing.0, fingerprint(listing));
     }
 
-    /// Counts a patient as `after` in place of `before`.
-    pub(super) fn relist(
-        &mut self,
-        site: SiteId,
-        pseudonym: Pseudonym,
-        before: RosterStatus,
-        after: RosterStatus,
-    ) {
-        if let Some(change) = change_of_digest(pseudonym, before, after) {
-            self.change_digest(site, pseudonym, change);
-        }
+    /// Has the digests of `site` count a patient as `after` in place of `before`.
+    pub(super) fn relist(&mut self, site: SiteId, before: Counted, after: Listing) {
+        self.change_digest(site, after.0, before.fingerprint ^ fingerprint(after));
     }
 
     fn change_digest(&mut self, site: SiteId, pseudonym: Pseudonym, change: u64) {

@@ -47,7 +47,7 @@ impl Erasures {
     pub(crate) fn trust_roster(&mut self, log_index: LogIndex, site: SiteId) {
         self.unheard.remove(&site);
         if self.unknown_rosters.remove(&site) && self.unknown_rosters.len() == self.unheard.len() {
-            self.complete_if_done(log_index, &self.open | &self.open_linked);
+            self.complete_if_done(log_index, &*self.open | &self.open_linked);
         }
     }
 

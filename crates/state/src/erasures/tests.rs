@@ -6,6 +6,7 @@ use itertools::Itertools;
 use proptest::prelude::*;
 use tamsin_protocol::{
     Attestation, Attested, Claim, ErasureRequest, Holding, RosterDigests, RosterStatus, Work,
+    fingerprint,
 };
 use tamsin_tables::{MemoryDatabase, adopt};
 
@@ -101,8 +102,8 @@ fn check(erasures: &Erasures, model: &Model) {
             if model.assigned.contains(&id) {
                 let owed = erasures.owed_listing(site, erasures.index_of(id));
                 assert_eq!(
-                    [owed.listing.1, owed.counted.1],
-                    [RosterStatus::Owed, counted]
+                    (owed.listing.1, owed.counted),
+                    (RosterStatus::Owed, fingerprint((id, counted)))
                 );
             } else {
                 assert_eq!(erasures.listing(site, id), counted);
