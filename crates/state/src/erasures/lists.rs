@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 
-use itertools::Itertools;
+use itertools::{Either, Itertools};
 use tamsin_protocol::{LogIndex, Pseudonym, SiteId};
 use tamsin_tables::List;
 
@@ -11,17 +12,67 @@ use super::persons::ordered;
 use super::{Age, Erasure, Erasures, Located};
 
 impl Erasures {
-    pub(super) fn set_open(&mut self, log_index: LogIndex, index: usize) {
-        if self.all.at(index).1.asked {
-            self.open_by_age.insert(self.age(index), log_index);
-            self.aging.insert(self.age(index));
+    pub(super) fn set_open(&mut self, log_index: LogIndex, indexes: &[usize]) {
+        let (ages, linked) = self.ages_and_linked(indexes);
+        self.open_linked.extend(linked);
+        let indexes = ages.iter().map(|&(_, index)| index);
+        let opened = ages.iter().map(|&age| (age, log_index));
+        let are_many = self.are_many(&ages);
+        let (open, by_age) = (Arc::make_mut(&mut self.open), &mut self.open_by_age);
+        if are_many {
+            open.append(&mut indexes.collect());
+            Arc::make_mut(by_age).append(&mut opened.collect());
+            Arc::make_mut(&mut self.aging).append(&mut ages.into_iter().collect());
+        } else {
+            open.extend(indexes);
+            Arc::make_mut(by_age).extend(opened);
+            Arc::make_mut(&mut self.aging).extend(ages);
         }
-        self.open_set(index).insert(index);
+    }
+
+    /// Takes erasures that have become complete out of the lists of open ones.
+    pub(super) fn close(&mut self, indexes: &[usize]) {
+        let (ages, linked) = self.ages_and_linked(indexes);
+        linked.iter().for_each(|it| _ = self.open_linked.remove(it));
+        if self.are_many(&ages) {
+            let is_open = |index: usize| self.all.at(index).1.completed == 0;
+            let open = self.open.iter().copied();
+            self.open = Arc::new(open.filter(|&index| is_open(index)).collect());
+            let by_age = self.open_by_age.iter().map(|(&age, &opened)| (age, opened));
+            self.open_by_age = Arc::new(by_age.filter(|&(age, _)| is_open(age.1)).collect());
+            let aging = self.aging.iter().copied();
+            self.aging = Arc::new(aging.filter(|age| is_open(age.1)).collect());
+        } else {
+            for age in ages {
+                Arc::make_mut(&mut self.open).remove(&age.1);
+                self.forget_age(age);
+            }
+        }
+    }
+
+    /// Returns whether an open erasure had that `age`.
+    pub(super) fn forget_age(&mut self, age: Age) -> bool {
+        Arc::make_mut(&mut self.aging).remove(&age);
+        Arc::make_mut(&mut self.open_by_age).remove(&age).is_some()
+    }
+
+    /// The ages of those of `indexes` that were asked for, and the others.
+    fn ages_and_linked(&self, indexes: &[usize]) -> (Vec<Age>, Vec<usize>) {
+        (indexes.iter()).partition_map(|&index| match self.all.at(index).1.asked {
+            true => Either::Left(self.age(index)),
+            false => Either::Right(index),
+        })
+    }
+
+    /// Whether building the lists of open erasures anew is quicker than searching them for each of these.
+    fn are_many(&self, ages: &[Age]) -> bool {
+        ages.len() > self.open.len() / 4
     }
 
     /// The erasure of `pseudonym` was complete in a lost history, and so cannot become overdue.
     pub(crate) fn stop_aging(&mut self, pseudonym: Pseudonym) {
-        self.aging.remove(&self.age(self.index_of(pseudonym)));
+        let age = self.age(self.index_of(pseudonym));
+        Arc::make_mut(&mut self.aging).remove(&age);
     }
 
     /// An addendum of `pseudonym` has changed, so sites need new copies of its completion.
@@ -39,18 +90,16 @@ impl Erasures {
         (self.all.at(index).1.accepted_ms, index)
     }
 
-    pub(super) fn open_set(&mut self, index: usize) -> &mut BTreeSet<usize> {
-        match self.all.at(index).1.asked {
-            true => &mut self.open,
-            false => &mut self.open_linked,
-        }
-    }
-
     /// The erasures that were accepted by `log_index`, and are not complete.
     pub(crate) fn incomplete_since(&self, log_index: LogIndex) -> impl Iterator<Item = Pseudonym> {
         let open = self.open.union(&self.open_linked);
         let open = open.map(|&index| self.all.at(index));
         open.map_while(move |(id, erasure)| (erasure.accepted <= log_index).then_some(id))
+    }
+
+    /// How many are not complete, whether or not they were asked for.
+    pub(crate) fn open_count(&self) -> usize {
+        self.open.len() + self.open_linked.len()
     }
 
     /// The indexes in [`Self::all`] of those asked for and not complete.
@@ -147,11 +196,8 @@ impl Erasures {
         Range { start, end }: Range<usize>,
     ) -> impl Iterator<Item = (usize, bool)> {
         let held = self.pending.get(&site).map(|pending| &pending.held);
-        let [held, asked] = [held, self.asked_by.get(&site)].map(|map| {
-            let rows = map
-                .into_iter()
-                .flat_map(move |map| map.starting_at(start as u32));
-            let indexes = rows.map(|(index, ())| index as usize);
+        let [held, asked] = [held, self.asked_by.get(&site)].map(|set| {
+            let indexes = set.into_iter().flat_map(move |set| set.starting_at(start));
             indexes.take_while(move |&index| index < end)
         });
         let asked = asked.filter(move |&index| self.all.at(index).1.asked_at == site);
