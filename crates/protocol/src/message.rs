@@ -87,12 +87,12 @@ pub enum ToHub {
     MemberReport(MemberReport),
     /// The site's [standing](Hello::trail) has changed.
     Trail(TrailStanding),
-    /// To a hub that does not lead, the cover of an [`Self::Offer`], for other sites to collect.
+    /// To each hub, the cover of an [`Self::Offer`], for other sites to collect.
     Shelve {
         applied: LogIndex,
         cover: ShelvedCover,
     },
-    /// Asks such a hub for covers that a version has listed.
+    /// Asks a hub for covers from its shelf.
     Collect(WantedCovers),
     /// In place of [`Self::Received`]: the site has given up the version at this log index, since it could
     /// collect only the covers with these digests.
@@ -500,8 +500,8 @@ pub enum ToSite {
     AwaitingConsent,
     /// For the rest of the session, the site is to [shelve](ToHub::Shelve) its covers.
     UseShelves,
-    /// Answers [`ToHub::Collect`] with as many as the hub has.
-    Covers(Vec<ShelvedCover>),
+    /// Answers [`ToHub::Collect`] with those that the hub has, each with its maker.
+    Covers(Vec<(SiteId, ShelvedCover)>),
 }
 
 impl ToSite {

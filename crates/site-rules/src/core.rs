@@ -11,12 +11,12 @@ use tamsin_protocol::{
 };
 use tamsin_transparency::Hash;
 
-use super::collecting::Shelves;
 use super::exchange::Exchange;
 use super::holdings::Holdings;
 use super::interface::{ClientRequest, Disk, Outcome, Output, Settings, Trouble, Verdict};
 use super::memory::{Memory, Note};
 use super::serving::Serving;
+use super::shelves::Shelves;
 use super::trail_check::TrailCheck;
 use super::versions::Versions;
 

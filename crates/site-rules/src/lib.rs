@@ -24,6 +24,7 @@ mod requests;
 mod samples;
 mod serving;
 mod session;
+mod shelves;
 mod trail_check;
 mod unenrolling;
 mod versions;
@@ -55,6 +56,7 @@ pub use self::memory::{Memory, Note, Unwritten};
 use self::recovery::{History, Recovery};
 use self::serving::Serving;
 use self::session::Session;
+use self::shelves::Source;
 pub use self::trail_check::{OpenedTrail, TrailPage};
 use self::versions::Versions;
 
@@ -217,12 +219,12 @@ impl Site {
 
     /// The site has a new link to this hub, which has not said that it leads.
     pub fn linked(&mut self, hub: u8) {
-        self.core.shelves.link(hub);
+        self.core.shelves.link(Source::Follower(hub));
     }
 
     /// That link has broken, or the hub has greeted on it.
     pub fn unlinked(&mut self, hub: u8) {
-        self.core.shelves.unlink(hub);
+        self.core.shelves.unlink(Source::Follower(hub));
     }
 
     /// More of a long message has arrived on that link.
@@ -231,10 +233,11 @@ impl Site {
     }
 
     /// This hub has sent [`ToSite::Covers`], whether or not it leads by now.
-    pub fn receive_covers(&mut self, hub: u8, covers: Vec<ShelvedCover>) {
-        self.core.shelves.note_answer(hub);
-        if let Link::Open(session) = &mut self.link {
-            session.collecting.receive(covers);
+    pub fn receive_covers(&mut self, now: Millis, hub: u8, covers: Vec<(SiteId, ShelvedCover)>) {
+        if let Some(delivery) = self.core.shelves.receive(now, hub, covers)
+            && let Link::Open(session) = &mut self.link
+        {
+            session.collecting.receive(delivery);
         }
     }
 

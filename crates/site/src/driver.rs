@@ -283,7 +283,9 @@ impl Driver {
                 }
             }
             Input::Arriving(hub) => self.rules.covers_arriving(lease_clock::now(), hub),
-            Input::Covers(hub, covers, _place) => self.rules.receive_covers(hub, covers),
+            Input::Covers(hub, covers, _place) => {
+                self.rules.receive_covers(lease_clock::now(), hub, covers)
+            }
             Input::Message(link, message, _place) if Some(link) == leader => {
                 self.rules.receive(lease_clock::now(), *message, &self.disk);
             }

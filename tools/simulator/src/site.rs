@@ -293,7 +293,7 @@ impl SiteProcess {
         env.note(format_args!("{node:?} gets on {link}: {message:?}"));
         if let ToSite::Covers(covers) = message {
             env.counts.collected_covers += covers.len() as u64;
-            self.site.receive_covers(hub, covers);
+            self.site.receive_covers(env.clock(node), hub, covers);
         } else if self.greeted_by == Some(link) {
             env.counts.farewells += u64::from(message == ToSite::Farewell);
             let lost = self.check_welcome(env, link, &message);
