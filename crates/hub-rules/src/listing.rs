@@ -1,7 +1,9 @@
-//! When a version only lists its covers, and the sites collect them from the other hubs' [shelves](crate::Shelf).
+//! When a version only lists its covers, and the sites collect them from the hubs' [shelves](crate::Shelf).
 //!
 //! A storm changes every base, and every site needs them all before it signs. Collecting them costs one
-//! more round trip, but they then cross the other hubs' lines side by side, and leave the leader's free.
+//! more round trip, but they then cross all hubs' lines side by side, and the leader's thread has no part in it.
+
+use tamsin_protocol::ShelvedCover;
 
 /// Shorter versions, to all sites together, cross even a narrow line in two round trips.
 const BYTES_MIN: usize = 512 << 10;
@@ -9,8 +11,6 @@ const BYTES_MIN: usize = 512 << 10;
 const BYTES_MAX: usize = 8 << 20;
 /// Between those, covers are listed if they would keep the leader's line busy for this long.
 const BUSY_MS: usize = 75;
-/// About what one changed base adds to a version.
-const COVER_BYTES: usize = 1 << 10;
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Listing {
@@ -22,7 +22,8 @@ pub(super) struct Listing {
 impl Listing {
     /// Whether so many sites can make a version that is worth listing.
     pub(super) fn needs_shelves(self, sites: usize) -> bool {
-        self.other_hubs > 0 && sites * sites * COVER_BYTES >= self.chosen_bytes.unwrap_or(BYTES_MIN)
+        let round_bytes = sites * sites * ShelvedCover::USUAL_BYTES;
+        self.other_hubs > 0 && round_bytes >= self.chosen_bytes.unwrap_or(BYTES_MIN)
     }
 
     /// Whether to list covers of so many bytes, to all sites together.

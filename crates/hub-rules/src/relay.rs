@@ -6,10 +6,16 @@ use std::sync::Arc;
 
 use tamsin_protocol::sealing::{Cover, CoverChange, Keyring, KeyringTree, SealedContribution};
 use tamsin_protocol::{
-    Budget, Digest, Layout, LogIndex, Manifest, MemberReport, Presence, ShardHead, ShelvedCover,
-    SiteId, Slot, SlotUpdate, VersionUpdate, encoded_bytes, version_name,
+    Budget, Digest, Layout, LogIndex, Manifest, MemberReport, Millis, Presence, ShardHead,
+    ShelvedCover, SiteId, Slot, SlotUpdate, VersionUpdate, encoded_bytes, version_name,
 };
 
+use super::shelf::KEPT_MS;
+
+/// A cover is listed only for this long after its offer, so that the shelves still have it.
+const LISTED_MS: Millis = KEPT_MS / 2;
+/// A list that was made for one site serves the others for this long.
+const LISTING_KEPT_MS: Millis = KEPT_MS / 10;
 /// About what a version's provenance, and the head that it rests on, add to it.
 const PROOF_BYTES: usize = 700;
 
@@ -65,6 +71,7 @@ impl Offer {
                 && are_whole(&manifest.base, Layout::BASE.slices),
             sealed: Arc::new(Sealed {
                 shelved: ShelvedCover::of(&cover).map(|cover| (cover.digest(), cover.bytes())),
+                offered_at: 0,
                 cover,
                 keyring,
                 outline,
@@ -81,6 +88,12 @@ impl Offer {
         });
         self.report = report.map(Arc::new);
         fits.then_some(self)
+    }
+
+    pub(super) fn made_at(mut self, now: Millis) -> Self {
+        let sealed = Arc::get_mut(&mut self.sealed).expect("no version has it yet");
+        sealed.offered_at = now;
+        self
     }
 
     pub(super) fn has_key_of(&self, other: &Self) -> bool {
@@ -135,6 +148,7 @@ struct Sealed {
     cover: Cover,
     /// Its digest and length on a shelf, if it fits there.
     shelved: Option<(Digest, usize)>,
+    offered_at: Millis,
     keyring: Arc<KeyringTree>,
     outline: Arc<CoverOutline>,
 }
@@ -142,6 +156,14 @@ struct Sealed {
 impl Sealed {
     fn change_from(&self, known_parts: &[Digest]) -> CoverChange {
         self.cover.change_from(&self.outline.parts, known_parts)
+    }
+
+    /// Whether a site that has these of its parts might as well collect all of it from a shelf.
+    fn may_be_listed(&self, now: Millis, known_parts: &[Digest]) -> bool {
+        let is_mostly_new = |(_, bytes)| {
+            known_parts.is_empty() || 2 * encoded_bytes(&self.change_from(known_parts)) >= bytes
+        };
+        now < self.offered_at + LISTED_MS && self.shelved.is_some_and(is_mostly_new)
     }
 }
 
@@ -159,6 +181,20 @@ pub(super) struct Outline {
     log_index: LogIndex,
     slots: BTreeMap<SiteId, (Presence, Option<Arc<CoverOutline>>)>,
     reports: BTreeMap<SiteId, Arc<MemberReport>>,
+}
+
+/// What a site has, on which the next version that it is sent can build.
+#[derive(Clone)]
+pub(super) enum Basis {
+    /// Its session has brought no version yet. It has the covers and keys with these fingerprints.
+    Held(Arc<BTreeSet<Digest>>),
+    Sent(Arc<Outline>),
+}
+
+impl Default for Basis {
+    fn default() -> Self {
+        Self::Held(Arc::default())
+    }
 }
 
 /// A hospital's place in a version.
@@ -179,7 +215,7 @@ pub(super) struct Update {
     pub(super) reports: Arc<[(SiteId, Option<MemberReport>)]>,
     /// What the leader sends.
     pub(super) bytes: usize,
-    /// What the site must collect from the other hubs.
+    /// What the site must collect from the shelves.
     pub(super) listed_bytes: usize,
 }
 
@@ -191,8 +227,8 @@ pub(super) struct Relay {
     contributions: BTreeMap<SiteId, Arc<Sealed>>,
     /// By the log index of the version that each starts from. Most sites need the same one.
     updates: BTreeMap<LogIndex, Arc<Update>>,
-    /// The same, with the covers listed.
-    listings: BTreeMap<LogIndex, Arc<Update>>,
+    /// The same, for sites that can collect covers, and when each was made.
+    listings: BTreeMap<LogIndex, (Millis, Arc<Update>)>,
 }
 
 impl Relay {
@@ -249,80 +285,65 @@ impl Relay {
         contributions.map(|(&site, sealed)| (site, &sealed.cover, sealed.outline.fingerprint))
     }
 
-    /// For a site that was last sent `before`.
-    pub(super) fn update_since(&mut self, before: &Outline) -> Arc<Update> {
-        if let Some(update) = self.updates.get(&before.log_index) {
-            return Arc::clone(update);
+    /// Encloses all that a site lacks.
+    pub(super) fn enclosing(&mut self, basis: &Basis) -> Arc<Update> {
+        let Basis::Sent(before) = basis else {
+            return Arc::new(self.update(basis, |_, _| false));
+        };
+        if !self.updates.contains_key(&before.log_index) {
+            let update = Arc::new(self.update(basis, |_, _| false));
+            self.updates.insert(before.log_index, update);
         }
-        let update = Arc::new(self.update(before, &BTreeSet::new()));
-        self.updates.insert(before.log_index, Arc::clone(&update));
-        update
+        Arc::clone(&self.updates[&before.log_index])
     }
 
-    /// The same, but it lists the covers that are mostly new, so that the site collects them.
-    pub(super) fn listing_since(&mut self, before: &Outline) -> Arc<Update> {
-        if let Some(listing) = self.listings.get(&before.log_index) {
+    /// Only lists the covers that `reader` can collect, if it `is_worth` that for so many bytes.
+    pub(super) fn listing(
+        &mut self,
+        basis: &Basis,
+        (reader, now): (SiteId, Millis),
+        is_worth: impl Fn(usize) -> bool,
+    ) -> Arc<Update> {
+        let (before, reader) = match basis {
+            Basis::Sent(before) => (Some(before.log_index), None),
+            Basis::Held(_) => (None, Some(reader)),
+        };
+        if let Some((made_at, listing)) = before.and_then(|it| self.listings.get(&it))
+            && now < made_at + LISTING_KEPT_MS
+        {
             return Arc::clone(listing);
         }
-        let mut listing = self.update_since(before);
+        let listing = self.update(basis, |sealed, known| sealed.may_be_listed(now, known));
         // A site takes in new keys at once, so it must not give up the version that they are for.
-        if listing.keyrings.is_empty() {
-            let is_mostly_new = |change: &_, _, bytes| 2 * encoded_bytes(change) >= bytes;
-            listing = Arc::new(self.list(&listing, is_mostly_new));
-        }
-        self.listings.insert(before.log_index, Arc::clone(&listing));
+        let brings_keys = (listing.keyrings.iter()).any(|&(maker, _)| Some(maker) != reader);
+        let listing = match !brings_keys && is_worth(listing.listed_bytes) {
+            true => Arc::new(listing),
+            false => self.enclosing(basis),
+        };
+        (self.listings).extend(before.map(|it| (it, (now, Arc::clone(&listing)))));
         listing
     }
 
-    /// The same, but it lists just the covers that the site has `collected` already.
-    pub(super) fn update_without(
-        &mut self,
-        before: &Outline,
+    /// Encloses all but the covers that a site has `collected` already.
+    pub(super) fn enclosing_the_rest(
+        &self,
+        basis: &Basis,
         collected: &BTreeSet<Digest>,
     ) -> Arc<Update> {
-        let update = self.update_since(before);
+        let is_collected = |(digest, _)| collected.contains(&digest);
         Arc::new(Update {
             listed_bytes: 0,
-            ..self.list(&update, |_, digest, _| collected.contains(&digest))
+            ..self.update(basis, |sealed, _| sealed.shelved.is_some_and(is_collected))
         })
     }
 
-    /// `is_listed` is given each change of a cover that fits on a shelf, with its digest and length there.
-    fn list(
-        &self,
-        update: &Update,
-        is_listed: impl Fn(&CoverChange, Digest, usize) -> bool,
-    ) -> Update {
-        let mut listed_bytes = 0;
-        let slots = update.version.slots.iter().map(|slot| match slot {
-            SlotUpdate::Changed(presence, change)
-                if let Some((digest, bytes)) = self.contributions[&presence.site].shelved
-                    && is_listed(change, digest, bytes) =>
-            {
-                listed_bytes += bytes;
-                SlotUpdate::Listed(*presence, digest)
-            }
-            other => other.clone(),
-        });
-        let version = VersionUpdate {
-            slots: slots.collect(),
-            ..update.version
+    /// `is_listed` is given each cover that the site lacks, with the parts of its maker's last.
+    fn update(&self, basis: &Basis, is_listed: impl Fn(&Sealed, &[Digest]) -> bool) -> Update {
+        let (before, held) = match basis {
+            Basis::Held(held) => (&Outline::default(), &**held),
+            Basis::Sent(before) => (&**before, &BTreeSet::new()),
         };
-        Update {
-            bytes: update.bytes + encoded_bytes(&version) - encoded_bytes(&update.version),
-            listed_bytes,
-            version,
-            keyrings: update.keyrings.clone(),
-            reports: Arc::clone(&update.reports),
-        }
-    }
-
-    /// For a site that begins its session with the covers and keys whose fingerprints are `held`.
-    pub(super) fn first_update(&self, held: &BTreeSet<Digest>) -> Arc<Update> {
-        Arc::new(self.update(&Outline::default(), held))
-    }
-
-    fn update(&self, before: &Outline, held: &BTreeSet<Digest>) -> Update {
+        let mut listed_bytes = 0;
         let is_gone = |site: &SiteId| !self.outline.slots.contains_key(site);
         let gone = before.slots.keys().copied().filter(is_gone);
         let (mut slots, mut keyrings) = (Vec::from_iter(gone.map(SlotUpdate::Gone)), Vec::new());
@@ -348,8 +369,13 @@ impl Relay {
                 keyrings.push((*site, Arc::clone(&sealed.keyring)));
             }
             let known_parts = cover_before.map_or(&[][..], |known| &known.parts);
-            let change = sealed.change_from(known_parts);
-            slots.push(SlotUpdate::Changed(presence, change));
+            slots.push(match sealed.shelved {
+                Some((digest, bytes)) if is_listed(sealed, known_parts) => {
+                    listed_bytes += bytes;
+                    SlotUpdate::Listed(presence, digest)
+                }
+                _ => SlotUpdate::Changed(presence, sealed.change_from(known_parts)),
+            });
         }
         let version = VersionUpdate {
             log_index: self.outline.log_index,
@@ -371,7 +397,7 @@ impl Relay {
         let report_bytes: usize = reports.iter().map(encoded_bytes).sum();
         Update {
             bytes: encoded_bytes(&version) + report_bytes + PROOF_BYTES,
-            listed_bytes: 0,
+            listed_bytes,
             reports,
             version,
             keyrings,

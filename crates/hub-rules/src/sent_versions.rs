@@ -4,9 +4,9 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use tamsin_protocol::{Digest, LogIndex};
+use tamsin_protocol::{Digest, LogIndex, Millis, SiteId};
 
-use super::relay::{Outline, Relay, Update};
+use super::relay::{Basis, Relay, Update};
 
 /// A site is sent no version while this many bytes of earlier ones are on their way to it. So a
 /// narrow link skips versions, and holds up no other site.
@@ -19,17 +19,15 @@ const OVERTAKEN_MAX: usize = 2;
 
 #[derive(Default)]
 pub(super) struct SentVersions {
-    last: Option<Arc<Outline>>,
-    /// Until the first is sent, the fingerprints of the covers and keys that the site has already.
-    held: BTreeSet<Digest>,
+    last: Basis,
     /// The log index and the bytes of each that the site has yet to say it has received.
     under_way: VecDeque<(LogIndex, usize)>,
     /// The log index of the last that it has received.
     received: LogIndex,
-    /// Whether the site has been asked to leave its covers with the other hubs.
+    /// Whether the site has been asked to leave its covers with the hubs.
     pub(super) is_shelving: bool,
-    /// While the site collects the covers of the last version, the one before that.
-    before_listed: Option<Arc<Outline>>,
+    /// While the site collects the covers of the last version, what it had before that.
+    before_listed: Option<Basis>,
     /// If it has given such a version up, the digests of the covers that it did collect.
     collected: Option<BTreeSet<Digest>>,
     overtaken: usize,
@@ -37,8 +35,8 @@ pub(super) struct SentVersions {
 
 impl SentVersions {
     pub(super) fn note_held(&mut self, fingerprints: Vec<Digest>) {
-        if self.last.is_none() {
-            self.held = fingerprints.into_iter().collect();
+        if let Basis::Held(held) = &mut self.last {
+            *held = Arc::new(fingerprints.into_iter().collect());
         }
     }
 
@@ -65,34 +63,33 @@ impl SentVersions {
             return false;
         };
         self.under_way.pop_back();
-        (self.last, self.collected) = (Some(before), Some(collected.into_iter().collect()));
+        (self.last, self.collected) = (before, Some(collected.into_iter().collect()));
         true
     }
 
     /// What to send now, unless the site has been sent this version or its link has no room.
-    /// `is_worth_listing` is given the bytes that the site would collect elsewhere.
+    /// See [`Relay::listing`] for the rest.
     pub(super) fn next_update(
         &mut self,
         relay: &mut Relay,
+        reader: (SiteId, Millis),
         is_worth_listing: impl Fn(usize) -> bool,
     ) -> Option<Arc<Update>> {
-        let update = match &self.last {
-            Some(last) if Arc::ptr_eq(last, &relay.outline) || !self.has_room() => return None,
-            Some(last) if let Some(collected) = self.collected.take() => {
-                relay.update_without(last, &collected)
+        let is_sent = matches!(&self.last, Basis::Sent(last) if Arc::ptr_eq(last, &relay.outline));
+        if is_sent || !self.has_room() {
+            return None;
+        }
+        let before = std::mem::replace(&mut self.last, Basis::Sent(Arc::clone(&relay.outline)));
+        let update = match self.collected.take() {
+            Some(collected) => relay.enclosing_the_rest(&before, &collected),
+            None if self.is_shelving && self.overtaken < OVERTAKEN_MAX => {
+                relay.listing(&before, reader, is_worth_listing)
             }
-            Some(last) if self.is_shelving && self.overtaken < OVERTAKEN_MAX => {
-                Some(relay.listing_since(last))
-                    .filter(|listing| is_worth_listing(listing.listed_bytes))
-                    .unwrap_or_else(|| relay.update_since(last))
-            }
-            Some(last) => relay.update_since(last),
-            None => relay.first_update(&std::mem::take(&mut self.held)),
+            None => relay.enclosing(&before),
         };
-        let before = self.last.replace(Arc::clone(&relay.outline));
         match update.listed_bytes {
             0 => self.overtaken = 0,
-            _ => self.before_listed = before,
+            _ => self.before_listed = Some(before),
         }
         self.under_way
             .push_back((update.version.log_index, update.bytes));

@@ -12,10 +12,11 @@ use tamsin_state::State;
 /// A version has one of a site's last few offers.
 const COVERS_A_SITE_MAX: usize = 8;
 /// A hub that is cut off hears of no erasure, so nothing stays for longer than this.
-const KEPT_MS: Millis = 10_000;
+pub(super) const KEPT_MS: Millis = 10_000;
 
 struct Shelved {
     digest: Digest,
+    bytes: usize,
     cover: ShelvedCover,
     /// See [`ToHub::Offer`].
     applied: LogIndex,
@@ -45,6 +46,7 @@ impl Shelf {
                 }
                 covers.push_back(Shelved {
                     digest: cover.digest(),
+                    bytes: cover.bytes(),
                     cover,
                     applied,
                     since: now,
@@ -54,11 +56,17 @@ impl Shelf {
             ToHub::Collect(wanted) => {
                 let find = |(maker, digest)| {
                     let mut covers = self.covers.get(&maker)?.iter();
-                    Some(covers.rfind(|it| it.digest == digest)?.cover.clone())
+                    Some((maker, covers.rfind(|it| it.digest == digest)?))
                 };
-                Some(ToSite::Covers(
-                    wanted.into_iter().filter_map(find).collect(),
-                ))
+                let (mut found, mut bytes) = (Vec::new(), 0);
+                for (maker, shelved) in wanted.covers.into_iter().filter_map(find) {
+                    found.push((maker, shelved.cover.clone()));
+                    bytes += shelved.bytes;
+                    if bytes >= wanted.enough_bytes {
+                        break;
+                    }
+                }
+                Some(ToSite::Covers(found))
             }
             _ => None,
         }

@@ -14,7 +14,7 @@ use super::depot::Depot;
 use super::pace::Pace;
 use super::quota::{OVERHEAD_BYTES, Purpose, Quotas};
 use super::recovery::HeldBack;
-use super::relay::{Offer, Place, Readers, Relay};
+use super::relay::{Basis, Offer, Place, Readers, Relay};
 use super::reprieves::ReprieveTimers;
 use super::settings::{GRACE_MS, OVERDUE_FACTOR, time_limit_ms};
 
@@ -296,7 +296,8 @@ impl Slots {
     }
 
     pub(super) fn offer(&mut self, site: SiteId, offer: Offer) {
-        self.progress(site).waiting = Some(offer);
+        let progress = self.progress(site);
+        progress.waiting = Some(offer.made_at(progress.heard_at));
     }
 
     pub(super) fn attest(&mut self, site: SiteId, attestation: Attestation) {
@@ -638,9 +639,9 @@ impl Slots {
             self.note_taken_in(&next.taken_in);
             next.relay
         });
-        let before = self.current.take().map(|relay| relay.outline);
+        let before = self.current.take().map(|relay| Basis::Sent(relay.outline));
         self.current = relay.map(|relay| relay.published_at(state.last_index()));
-        let bytes = |relay: &mut Relay| relay.update_since(&before.unwrap_or_default()).bytes;
+        let bytes = |relay: &mut Relay| relay.enclosing(&before.unwrap_or_default()).bytes;
         self.current.as_mut().map_or(0, bytes)
     }
 }

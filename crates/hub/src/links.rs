@@ -35,8 +35,9 @@ const MESSAGE_BYTES_MIN: usize = WINDOW_BYTES / 256;
 /// What a site sends may go into an entry, and one that the ledger refuses would stop the hub for
 /// everyone.
 const ENVELOPE_BYTES_MAX: usize = tamsin_ledger::ENTRY_BYTES_MAX / 2;
-/// A site that asks for covers while more messages than this wait for its link is cut off.
-const UNSENT_ANSWERS_MAX: usize = 8;
+/// A site that asks for covers while more messages than this wait for its link gets none. They would come
+/// late, and a site that does not read could fill the hub's memory with them.
+const UNSENT_MESSAGES_MAX: usize = 8;
 /// A site's pings wait behind its long messages, so the driver is told this often that one is
 /// arriving.
 const PROGRESS_EVERY: Duration = Duration::from_millis(100);
@@ -168,13 +169,12 @@ impl Link {
         message: ToHub,
         answers: &mpsc::WeakSender<ToSite>,
     ) -> io::Result<()> {
-        let Some(answer) = self.shelf.lock().receive(clock::now(), site, message) else {
+        let Some(mut answer) = self.shelf.lock().receive(clock::now(), site, message) else {
             return Ok(());
         };
         let outbox = answers.upgrade().ok_or(io::ErrorKind::BrokenPipe)?;
-        // An honest site reads each answer before it asks again, and asks no hub that it knows to lead.
-        if outbox.max_capacity() - outbox.capacity() > UNSENT_ANSWERS_MAX {
-            return Err(io::Error::other("a site asks for covers and does not read"));
+        if outbox.max_capacity() - outbox.capacity() > UNSENT_MESSAGES_MAX {
+            answer = ToSite::Covers(Vec::new());
         }
         outbox.try_send(answer).map_err(io::Error::other)
     }

@@ -1,4 +1,4 @@
-//! Covers that sites collect from the hubs that do not lead, so that a storm's bases cross several lines.
+//! Covers that sites collect from the hubs' shelves, so that a storm's bases cross several lines.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,10 +18,19 @@ const PARTS_MAX: usize = BYTES_MAX / 100;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ShelvedCover(Arc<CoverChange>);
 
-/// For each of some hospitals, the [digest](ShelvedCover::digest) of one of its covers.
-pub type WantedCovers = BTreeMap<SiteId, Digest>;
+/// What a site asks of a hub's shelf.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WantedCovers {
+    /// For each of some hospitals, the [digest](ShelvedCover::digest) of one of its covers.
+    pub covers: BTreeMap<SiteId, Digest>,
+    /// The hub looks for no more of them once its answer has so many bytes.
+    pub enough_bytes: usize,
+}
 
 impl ShelvedCover {
+    /// About the length of a cover that has only a base.
+    pub const USUAL_BYTES: usize = 1 << 10;
+
     /// Nothing if the cover is too long for a shelf.
     pub fn of(cover: &Cover) -> Option<Self> {
         let whole = (cover.part_count() <= PARTS_MAX).then(|| cover.whole())?;

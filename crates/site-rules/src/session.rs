@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use tamsin_protocol::{
     Attestation, CALL_PATIENTS_MAX, Call, CallId, Claim, Contribution, Digest, LogIndex, Millis,
-    Pseudonym, Purge, Receipt, Reply, RosterSignature, Seal, SignedHead, ToHub, ToSite,
-    TrainingPlans, Welcome,
+    Pseudonym, Purge, Receipt, Reply, RosterSignature, Seal, ShelvedCover, SignedHead, ToHub,
+    ToSite, TrainingPlans, Welcome,
 };
 use tamsin_transparency::{Growth, Hash, Head};
 
@@ -17,6 +17,7 @@ use super::interface::{Disk, Output, Recalled, Trouble, Verdict};
 use super::recovery::{History, Restoring};
 use super::reports::StatedLoss;
 use super::reprieves::Reprieves;
+use super::shelves::Source;
 
 /// How long a purge waits for its retraining, so that one signature can cover both. A learner that
 /// subtracts needs a few milliseconds.
@@ -64,7 +65,7 @@ pub(super) struct Session {
     batches: VecDeque<(u64, LogIndex)>,
     reprieves: Reprieves,
     losses: StatedLoss,
-    /// Whether the leader has asked it to leave its covers with the other hubs.
+    /// Whether the leader has asked it to leave its covers with the hubs.
     is_shelving: bool,
     pub(super) collecting: Collecting,
     unsent_offer: Option<(u64, Arc<Contribution>)>,
@@ -130,6 +131,7 @@ impl Session {
         core.trouble = None;
         core.exchange.begin_session();
         core.versions.begin_session();
+        core.shelves.unlink(Source::Leader);
         core.outputs.extend([
             Output::Follow(plans),
             Output::AttestedEarlier(catch_up.attested),
@@ -272,11 +274,13 @@ impl Session {
                 if self.collecting.is_waiting() {
                     return Err(None);
                 }
-                let (own, shelves) = (core.settings.incarnation.site, &mut core.shelves);
-                (self.collecting).begin(now, own, version, shelves, &mut core.outputs);
+                self.collecting.begin(now, version);
                 return self.take_collected(core, now);
             }
-            ToSite::UseShelves => self.is_shelving = true,
+            ToSite::UseShelves => {
+                self.is_shelving = true;
+                core.shelves.link(Source::Leader);
+            }
             ToSite::Fetch(fetch) => core.send(ToHub::Pieces(core.exchange.answer(&fetch))),
             ToSite::Pieces(pieces) => return core.versions.receive_pieces(now, &pieces),
             ToSite::SignRoster => self.roster_snapshot = Some((self.head(), core.holdings.root())),
@@ -390,7 +394,8 @@ impl Session {
 
     /// Takes the last version once it has all its covers, or gives it up.
     fn take_collected(&mut self, core: &mut Core, now: Millis) -> Verdict {
-        match (self.collecting).conclude(now, &core.shelves, core.lease_ms()) {
+        let (lease_ms, outputs) = (core.lease_ms(), &mut core.outputs);
+        match (self.collecting).advance(now, lease_ms, &mut core.shelves, outputs) {
             None => {}
             Some(Collected::Whole(version)) => {
                 core.send(ToHub::Received(version.log_index));
@@ -618,8 +623,12 @@ impl Session {
             let messages =
                 exchange.offer(&core.settings, others, (applied, taken_in), contribution);
             for message in messages {
-                if self.is_shelving {
-                    core.shelves.shelve(&message, &mut core.outputs);
+                if self.is_shelving
+                    && let ToHub::Offer { contribution, .. } = &message
+                    && let Some(cover) = ShelvedCover::of(&contribution.cover())
+                {
+                    let shelve = ToHub::Shelve { applied, cover };
+                    core.shelves.tell_all(&shelve, &mut core.outputs);
                 }
                 core.send(message);
             }

@@ -1,6 +1,6 @@
 //! All that the rest of the site can tell the driver.
 
-use tamsin_protocol::{Bookmark, Layout, LogIndex, ShelvedCover, ToHub, ToSite};
+use tamsin_protocol::{Bookmark, Layout, LogIndex, ShelvedCover, SiteId, ToHub, ToSite};
 use tamsin_site_rules::{ClientRequest, Outcome, Recalled, Site};
 use tamsin_unlearn::Report;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
@@ -19,7 +19,7 @@ pub(crate) enum Input {
     /// More of a long message has arrived from the hub of this number, which has not greeted.
     Arriving(u8),
     /// The hub of this number has answered from its shelf.
-    Covers(u8, Vec<ShelvedCover>, OwnedSemaphorePermit),
+    Covers(u8, Vec<(SiteId, ShelvedCover)>, OwnedSemaphorePermit),
     /// The permit is held until the message is handled, so that a hub cannot flood the queue.
     Message(LinkId, Box<ToSite>, OwnedSemaphorePermit),
     Disconnected(LinkId),

@@ -1,5 +1,5 @@
 //! One task for each hub. All stay connected, and whichever hub last said that it leads is listened
-//! to. The others only hand out covers.
+//! to. Each of them hands out covers.
 
 use std::io;
 use std::sync::Arc;

@@ -1,7 +1,5 @@
 //! Sends each site the newest version, as soon as its link has room, and asks sites for their members.
 
-use std::mem::replace;
-
 use tamsin_protocol::{Millis, SiteId, ToSite};
 use tamsin_state::State;
 
@@ -51,18 +49,18 @@ impl LeaderState {
             return;
         };
         let (listing, sites) = (self.listing, self.slots.reader_count());
-        if listing.needs_shelves(sites) && !replace(&mut session.versions.is_shelving, true) {
+        if !session.versions.is_shelving && listing.needs_shelves(state.members().count()) {
+            session.versions.is_shelving = true;
             outputs.push(Output::Send(session.link, ToSite::UseShelves));
         }
         let line_bytes_a_ms = self.slots.pace.line_bytes_a_ms();
         let is_worth_listing = |bytes| listing.is_worth(sites * bytes, line_bytes_a_ms);
-        let next_update = |relay| session.versions.next_update(relay, is_worth_listing);
+        let reader = (site, self.ticked_at);
+        let next_update = |relay| (session.versions).next_update(relay, reader, is_worth_listing);
         let Some(update) = self.slots.current().and_then(next_update) else {
             return;
         };
-        // The other hubs' lines share what is listed.
-        let bytes = (update.bytes).max(update.listed_bytes / listing.other_hubs.max(1));
-        (self.fan_out).note_sent(site, update.version.log_index, bytes);
+        (self.fan_out).note_sent(site, update.version.log_index, update.bytes);
         let others = update.keyrings.iter().filter(|(maker, _)| *maker != site);
         let copies: Vec<_> = others
             .map(|(maker, keyring)| (*maker, keyring.copy_for(site)))

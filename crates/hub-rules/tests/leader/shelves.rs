@@ -1,6 +1,7 @@
 //! Versions that only list their covers, and the shelves from which sites collect those.
 
 use tamsin_hub_rules::Shelf;
+use tamsin_protocol::sealing::Keyring;
 use tamsin_protocol::*;
 
 use crate::members::offer_parts;
@@ -126,13 +127,63 @@ fn a_site_whose_versions_are_always_overtaken_is_sent_one_that_encloses_its_cove
     assert_eq!(lists, [true, true, false, true]);
 }
 
+/// Site 1 connects again, and has every key but no cover. Returns how many covers it is to collect.
+fn listed_on_return(script: &mut Script, sites: u16) -> usize {
+    let readers = Vec::from_iter(1..=sites);
+    let [ToHub::Keys(keyring), _] = offer(&readers, 0, "", 1) else {
+        panic!("keys go first");
+    };
+    let held = (2..=sites).map(|maker| Keyring::fingerprint(SiteId(maker), keyring.root()));
+    let hello = Hello {
+        recovering: false,
+        ..script.memory(1)
+    };
+    script.hub.disconnect(1);
+    script.hub.connect(1, key(1).verifying_key());
+    for message in [ToHub::Hello(hello), ToHub::Holds(held.collect())] {
+        script.hub.receive(script.now, 1, message);
+    }
+    script.said.clear();
+    script.write_all();
+    listed(&last_version(script, 1)).len()
+}
+
+#[test]
+fn the_first_version_of_a_session_lists_the_covers_that_are_still_on_the_shelves() {
+    let mut script = serving(3, 100);
+    erase(&mut script, 0, 100);
+    assert_eq!(listed_on_return(&mut script, 100), 100);
+    script.unanswered.remove(&1);
+    let (log_index, collected) = (last_version(&script, 1).log_index, Vec::new());
+    let giving_up = ToHub::Missed {
+        log_index,
+        collected,
+    };
+    script.say(1, giving_up);
+    let again = last_version(&script, 1);
+    assert_eq!((again.slots.len(), listed(&again).len()), (100, 0));
+
+    script.pass(6_000, &Vec::from_iter(1..=100));
+    assert_eq!(listed_on_return(&mut script, 100), 0);
+}
+
+#[test]
+fn a_storms_list_goes_to_all_sites_at_once() {
+    let mut script = serving(3, 250);
+    erase(&mut script, 0, 250);
+    assert!((1..=250).all(|site| listed(&last_version(&script, site)).len() == 250));
+}
+
 /// Site 1 leaves a cover on `shelf`. Returns the message that asks for it.
 fn shelve(shelf: &mut Shelf, now: Millis, applied: LogIndex, content: &str) -> ToHub {
     let [_, ToHub::Offer { contribution, .. }] = offer(&[], applied, content, 1) else {
         panic!("an offer follows its keys");
     };
     let cover = ShelvedCover::of(&contribution.cover()).unwrap();
-    let wanted = ToHub::Collect([(SiteId(1), cover.digest())].into());
+    let wanted = ToHub::Collect(WantedCovers {
+        covers: [(SiteId(1), cover.digest())].into(),
+        enough_bytes: 1,
+    });
     shelf.receive(now, SiteId(1), ToHub::Shelve { applied, cover });
     wanted
 }

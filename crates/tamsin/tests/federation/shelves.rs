@@ -1,10 +1,10 @@
-//! Bases that reach a site from the hubs that do not lead, and what becomes of an erasure if those fail it.
+//! Bases that reach a site from the hubs' shelves, and what becomes of an erasure if those fail it.
 
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::Result;
-use tamsin_protocol::{ShelvedCover, ToHub, ToSite};
+use tamsin_protocol::{ShelvedCover, SiteId, ToHub, ToSite};
 use tamsin_testbed::Spec;
 
 use crate::sealing::intercept_at;
@@ -23,7 +23,7 @@ enum Conduct {
 #[derive(Default)]
 struct Traffic {
     conduct: Conduct,
-    honest_covers: Vec<ShelvedCover>,
+    honest_covers: Vec<(SiteId, ShelvedCover)>,
     missed_versions: usize,
 }
 
@@ -76,7 +76,7 @@ async fn a_site_collects_bases_from_the_other_hubs_and_does_without_stale_or_sil
         };
         traffic.lock().unwrap().conduct = conduct;
         traffic.lock().unwrap().missed_versions = 0;
-        // The first version after a change of leader encloses its covers, so one erasure may not be enough.
+        // A version that brings new keys encloses its covers, so one erasure may not be enough.
         loop {
             let patient = patients.next().expect("some version lists its covers");
             region.forget(&[patient]).await?;
