@@ -44,6 +44,7 @@ mod reprieves;
 mod restoring;
 mod roster_snapshot;
 mod roster_transfer;
+mod round;
 mod sent_versions;
 mod session;
 mod settings;

@@ -87,9 +87,11 @@ pub enum ToHub {
     MemberReport(MemberReport),
     /// The site's [standing](Hello::trail) has changed.
     Trail(TrailStanding),
-    /// To each hub, the cover of an [`Self::Offer`], for other sites to collect.
+    /// To each hub, the cover of an [`Self::Offer`], for other sites to collect. They need not know its
+    /// digest if it is marked for a [round](ToSite::Round).
     Shelve {
         applied: LogIndex,
+        round: Option<LogIndex>,
         cover: ShelvedCover,
     },
     /// Asks a hub for covers from its shelf.
@@ -502,6 +504,13 @@ pub enum ToSite {
     UseShelves,
     /// Answers [`ToHub::Collect`] with those that the hub has, each with its maker.
     Covers(Vec<(SiteId, ShelvedCover)>),
+    /// A version will soon have new covers of these hospitals, which are in order. Each is to mark its first
+    /// clean one for the round with this log index, and every site may collect those. As of the head last sent,
+    /// none of their slots is clean of a later erasure.
+    Round {
+        log_index: LogIndex,
+        holders: Arc<[SiteId]>,
+    },
 }
 
 impl ToSite {

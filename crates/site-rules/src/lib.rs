@@ -5,6 +5,7 @@
 //! or corrects its whole roster, and it sets the disk against that; a restart, a wiped disk and an old
 //! backup are therefore one and the same case.
 
+mod ahead;
 mod checking;
 mod collecting;
 mod comparing;
@@ -25,6 +26,7 @@ mod samples;
 mod serving;
 mod session;
 mod shelves;
+mod shelving;
 mod trail_check;
 mod unenrolling;
 mod versions;
@@ -239,6 +241,11 @@ impl Site {
         {
             session.collecting.receive(delivery);
         }
+    }
+
+    /// The digests of the covers that the site has collected before any version lists them.
+    pub fn covers_ahead(&self) -> impl Iterator<Item = Digest> {
+        self.core.shelves.ahead.iter().flat_map(|it| it.digests())
     }
 
     /// A message has arrived from the hub that last greeted, and any head in it is signed by a hub.
@@ -467,6 +474,7 @@ impl Site {
     /// Does all that has become possible. Call it after every batch of input, and as time passes.
     pub fn advance(&mut self, now: Millis, disk: &dyn Disk) {
         self.advanced_at = now;
+        self.advance_round(now);
         if self.leaving.is_some() {
             return self.advance_leaving();
         }
@@ -507,6 +515,19 @@ impl Site {
                 None => ToHub::Ping,
             });
         }
+    }
+
+    /// A round goes on without a leader, since the next one will need the same covers.
+    fn advance_round(&mut self, now: Millis) {
+        let core = &mut self.core;
+        let is_leased = core.serving.is_leased(now) && self.leaving.is_none();
+        core.shelves.expire_round(now, core.lease_ms(), is_leased);
+        match &self.link {
+            Link::Open(session) if session.collecting.is_waiting() => return,
+            Link::Open(_) => {}
+            _ => core.shelves.end_session(),
+        }
+        core.shelves.ask_ahead(now, &mut core.outputs);
     }
 
     /// Whether the disk that the process started with has been purged of everyone erased since.

@@ -56,6 +56,7 @@ impl LeaderState {
             self.slots.reprieves.follow(state, self.built_at, now);
             // Pending erasures go first: they start the longest work.
             self.announce_erasures(written, outputs);
+            self.begin_round(state, outputs, now);
             dispatch(outputs);
         }
         if self

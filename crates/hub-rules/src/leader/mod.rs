@@ -262,6 +262,7 @@ impl LeaderState {
         self.laggards.review(state, now);
         self.serve_keepers(state, outputs, now);
         self.fan_out.end_overdue_turns(now);
+        self.begin_round(state, outputs, now);
         self.send_versions(state, outputs);
         self.fetch_members(outputs, now);
         self.tell_ended_reprieves(state, outputs, now);
