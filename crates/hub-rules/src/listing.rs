@@ -5,6 +5,8 @@
 
 use tamsin_protocol::ShelvedCover;
 
+use super::round::HOLDERS_DIVISOR;
+
 /// Shorter versions, to all sites together, cross even a narrow line in two round trips.
 const BYTES_MIN: usize = 512 << 10;
 /// Longer ones take over a round trip on a gigabit line.
@@ -24,6 +26,13 @@ impl Listing {
     pub(super) fn needs_shelves(self, sites: usize) -> bool {
         let round_bytes = sites * sites * ShelvedCover::USUAL_BYTES;
         self.other_hubs > 0 && round_bytes >= self.chosen_bytes.unwrap_or(BYTES_MIN)
+    }
+
+    /// Whether the new bases of so many holders call for a [round](crate::round).
+    pub(super) fn needs_round(self, holders: usize, sites: usize, line_bytes_a_ms: usize) -> bool {
+        self.needs_shelves(sites)
+            && holders * HOLDERS_DIVISOR >= sites
+            && self.is_worth(holders * sites * ShelvedCover::USUAL_BYTES, line_bytes_a_ms)
     }
 
     /// Whether to list covers of so many bytes, to all sites together.

@@ -2,15 +2,18 @@
 //!
 //! Every changed cover goes to every site, so versions could fill the leader's line by themselves. The
 //! leader times each until most sites have received it, and leaves the line as long again to other
-//! messages. An erasure should not wait for that, so time is paid back only between *rounds*: in one
-//! round, each hospital may have one offer taken at once.
+//! messages. An erasure should not wait for that, so time is paid back only between *turns*: each
+//! hospital may have one offer taken at once, and its next once the line has rested.
+//!
+//! A storm's [round](crate::round) gives every hospital a new turn, and waits only for versions as wide as its own.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
-use tamsin_protocol::{LogIndex, Millis, SiteId};
+use tamsin_protocol::{LogIndex, Millis, ShelvedCover, SiteId};
 
 use super::fan_out::WINDOW_BYTES;
+use super::round::HOLDERS_DIVISOR;
 
 /// Versions of so few bytes, to all sites together, hold up nothing while they are under way.
 const SMALL_BYTES: usize = 128 << 10;
@@ -42,9 +45,16 @@ struct UnderWay {
     /// How many of them have received it.
     received: usize,
     has_refreshes: bool,
+    /// Whether the sites had collected much of it before it was sent. It then shows no line's speed.
+    ends_round: bool,
 }
 
 impl UnderWay {
+    /// Whether it changes as many bases as a round does.
+    fn is_wide(&self) -> bool {
+        self.bytes * HOLDERS_DIVISOR >= self.sites * self.sites * ShelvedCover::USUAL_BYTES
+    }
+
     /// How many sites must receive it. A few narrow links must not set the pace of all.
     fn awaited(&self) -> usize {
         self.sites - self.sites / UNAWAITED_DIVISOR
@@ -53,8 +63,8 @@ impl UnderWay {
 
 #[derive(Default)]
 pub(super) struct Pace {
-    /// The hospitals that have had their offer of this round.
-    round: BTreeSet<SiteId>,
+    /// The hospitals that have had their turn.
+    turns: BTreeSet<SiteId>,
     under_way: VecDeque<UnderWay>,
     /// How long the quickest version took, which stands for the round trip.
     quickest_ms: Option<Millis>,
@@ -62,6 +72,8 @@ pub(super) struct Pace {
     received_at: Millis,
     /// When the line has been free for as long as versions have used it.
     repaid_at: Millis,
+    /// The same for the last wide version alone.
+    wide_repaid_at: Millis,
     refresh_at: Millis,
     portion_bytes: usize,
     /// Whether the next version has a portion of refreshes.
@@ -69,7 +81,7 @@ pub(super) struct Pace {
 }
 
 impl Pace {
-    /// Begins a new round if the last one is paid for. Returns how many bytes of refreshes, to all sites
+    /// Gives new turns if the last ones are paid for. Returns how many bytes of refreshes, to all sites
     /// together, may be taken now.
     pub(super) fn advance(&mut self, now: Millis) -> usize {
         let under_way = &mut self.under_way;
@@ -79,11 +91,22 @@ impl Pace {
         if bytes > SMALL_BYTES || now + self.quickest_ms.unwrap_or(0) < self.repaid_at {
             return 0;
         }
-        self.round.clear();
+        self.turns.clear();
         if now < self.refresh_at || under_way.iter().any(|version| version.has_refreshes) {
             return 0;
         }
         self.portion_bytes.max(SMALL_BYTES / 2)
+    }
+
+    /// Whether the last wide version is paid for.
+    pub(super) fn allows_round(&self, now: Millis) -> bool {
+        let is_awaited = |it: &UnderWay| it.is_wide() && now < it.sent_at + UNDER_WAY_MAX_MS;
+        !self.under_way.iter().any(is_awaited)
+            && now + self.quickest_ms.unwrap_or(0) >= self.wide_repaid_at
+    }
+
+    pub(super) fn give_new_turns(&mut self) {
+        self.turns.clear();
     }
 
     /// About how fast the last versions travelled, or zero if none has shown that.
@@ -93,11 +116,11 @@ impl Pace {
 
     /// Whether an offer of `site` that an erasure waits for may be taken now.
     pub(super) fn has_turn(&self, site: SiteId) -> bool {
-        !self.round.contains(&site)
+        !self.turns.contains(&site)
     }
 
     pub(super) fn use_turn(&mut self, site: SiteId) {
-        self.round.insert(site);
+        self.turns.insert(site);
     }
 
     /// A portion of refreshes has been taken, which was the last if `are_all`.
@@ -107,7 +130,13 @@ impl Pace {
     }
 
     /// A version has just been published, for so many sites and with so many bytes in all.
-    pub(super) fn sent(&mut self, now: Millis, log_index: LogIndex, sites: usize, bytes: usize) {
+    pub(super) fn sent(
+        &mut self,
+        now: Millis,
+        log_index: LogIndex,
+        (sites, bytes): (usize, usize),
+        ends_round: bool,
+    ) {
         let has_refreshes = std::mem::take(&mut self.is_refreshing);
         self.under_way.extend((sites > 0).then_some(UnderWay {
             log_index,
@@ -116,6 +145,7 @@ impl Pace {
             sites,
             received: 0,
             has_refreshes,
+            ends_round,
         }));
     }
 
@@ -130,6 +160,7 @@ impl Pace {
         let together = received.reduce(|first, next| UnderWay {
             bytes: first.bytes + next.bytes,
             has_refreshes: first.has_refreshes || next.has_refreshes,
+            ends_round: first.ends_round || next.ends_round,
             ..first
         });
         if let Some(version) = together {
@@ -150,13 +181,16 @@ impl Pace {
         // Other messages have passed between the turns of a long version, and waited for one window at most.
         let rest_ms = busy_ms / version.bytes.div_ceil(WINDOW_BYTES).max(1) as Millis;
         self.repaid_at = self.repaid_at.max(version.sent_at) + busy_ms + rest_ms;
+        if version.is_wide() {
+            self.wide_repaid_at = now + rest_ms;
+        }
         if version.has_refreshes {
             // Offers for erasures may have been most of that version.
             let refreshing_ms = busy_ms.min(2 * PORTION_MS);
             let refresh_at = version.sent_at + REFRESH_DIVISOR * refreshing_ms;
             self.refresh_at = self.refresh_at.max(refresh_at);
         }
-        if version.bytes >= SMALL_BYTES / 2 {
+        if version.bytes >= SMALL_BYTES / 2 && !version.ends_round {
             let fitting_bytes = version.bytes * PORTION_MS as usize / busy_ms.max(1) as usize;
             self.portion_bytes = fitting_bytes.min(2 * self.portion_bytes.max(version.bytes));
         }

@@ -96,6 +96,10 @@ impl Offer {
         self
     }
 
+    pub(super) fn shelved_digest(&self) -> Option<Digest> {
+        self.sealed.shelved.map(|(digest, _)| digest)
+    }
+
     pub(super) fn has_key_of(&self, other: &Self) -> bool {
         self.sealed.keyring.root == other.sealed.keyring.root
     }
@@ -158,12 +162,16 @@ impl Sealed {
         self.cover.change_from(&self.outline.parts, known_parts)
     }
 
+    fn is_on_shelves(&self, now: Millis) -> bool {
+        now < self.offered_at + LISTED_MS
+    }
+
     /// Whether a site that has these of its parts might as well collect all of it from a shelf.
     fn may_be_listed(&self, now: Millis, known_parts: &[Digest]) -> bool {
         let is_mostly_new = |(_, bytes)| {
             known_parts.is_empty() || 2 * encoded_bytes(&self.change_from(known_parts)) >= bytes
         };
-        now < self.offered_at + LISTED_MS && self.shelved.is_some_and(is_mostly_new)
+        self.is_on_shelves(now) && self.shelved.is_some_and(is_mostly_new)
     }
 }
 
@@ -225,6 +233,8 @@ pub(super) struct Relay {
     pub(super) spec: Digest,
     pub(super) outline: Arc<Outline>,
     contributions: BTreeMap<SiteId, Arc<Sealed>>,
+    /// The digests of the covers that the sites have been collecting in a [round](crate::round).
+    marked: BTreeSet<Digest>,
     /// By the log index of the version that each starts from. Most sites need the same one.
     updates: BTreeMap<LogIndex, Arc<Update>>,
     /// The same, for sites that can collect covers, and when each was made.
@@ -260,12 +270,14 @@ impl Relay {
             contributions: offers
                 .map(|(site, offer)| (site, Arc::clone(&offer.sealed)))
                 .collect(),
+            marked: BTreeSet::new(),
             updates: BTreeMap::new(),
             listings: BTreeMap::new(),
         }
     }
 
-    pub(super) fn published_at(mut self, log_index: LogIndex) -> Self {
+    pub(super) fn published_at(mut self, log_index: LogIndex, marked: BTreeSet<Digest>) -> Self {
+        self.marked = marked;
         let outline = Arc::get_mut(&mut self.outline).expect("no site has been sent it yet");
         outline.log_index = log_index;
         self
@@ -297,7 +309,8 @@ impl Relay {
         Arc::clone(&self.updates[&before.log_index])
     }
 
-    /// Only lists the covers that `reader` can collect, if it `is_worth` that for so many bytes.
+    /// Only lists the covers that `reader` can collect, if it `is_worth` that for so many bytes. Those
+    /// of a round are listed in any case, since they are there already or on their way.
     pub(super) fn listing(
         &mut self,
         basis: &Basis,
@@ -313,12 +326,24 @@ impl Relay {
         {
             return Arc::clone(listing);
         }
-        let listing = self.update(basis, |sealed, known| sealed.may_be_listed(now, known));
+        let is_marked = |sealed: &Sealed| {
+            let digest = sealed.shelved.map(|(digest, _)| digest);
+            digest.is_some_and(|it| self.marked.contains(&it)) && sealed.is_on_shelves(now)
+        };
+        let mut unmarked_bytes = 0;
+        let mut listing = self.update(basis, |sealed, known| {
+            let may_be_listed = !is_marked(sealed) && sealed.may_be_listed(now, known);
+            unmarked_bytes += usize::from(may_be_listed) * sealed.shelved.map_or(0, |it| it.1);
+            may_be_listed || is_marked(sealed)
+        });
+        if unmarked_bytes > 0 && !is_worth(unmarked_bytes) {
+            listing = self.update(basis, |sealed, _| is_marked(sealed));
+        }
         // A site takes in new keys at once, so it must not give up the version that they are for.
         let brings_keys = (listing.keyrings.iter()).any(|&(maker, _)| Some(maker) != reader);
-        let listing = match !brings_keys && is_worth(listing.listed_bytes) {
-            true => Arc::new(listing),
-            false => self.enclosing(basis),
+        let listing = match brings_keys {
+            true => self.enclosing(basis),
+            false => Arc::new(listing),
         };
         (self.listings).extend(before.map(|it| (it, (now, Arc::clone(&listing)))));
         listing
@@ -338,7 +363,11 @@ impl Relay {
     }
 
     /// `is_listed` is given each cover that the site lacks, with the parts of its maker's last.
-    fn update(&self, basis: &Basis, is_listed: impl Fn(&Sealed, &[Digest]) -> bool) -> Update {
+    fn update(
+        &self,
+        basis: &Basis,
+        mut is_listed: impl FnMut(&Sealed, &[Digest]) -> bool,
+    ) -> Update {
         let (before, held) = match basis {
             Basis::Held(held) => (&Outline::default(), &**held),
             Basis::Sent(before) => (&**before, &BTreeSet::new()),

@@ -11,11 +11,13 @@ use tamsin_protocol::{
 use tamsin_state::{Member, State};
 
 use super::depot::Depot;
+use super::listing::Listing;
 use super::pace::Pace;
 use super::quota::{OVERHEAD_BYTES, Purpose, Quotas};
 use super::recovery::HeldBack;
 use super::relay::{Basis, Offer, Place, Readers, Relay};
 use super::reprieves::ReprieveTimers;
+use super::round::Round;
 use super::settings::{GRACE_MS, OVERDUE_FACTOR, time_limit_ms};
 
 /// A holder that is alive but has nothing clean to offer is withdrawn after this long. It is far
@@ -132,6 +134,16 @@ impl SiteProgress {
         pending.find(|erasure| erasure.log_index > clean_through)
     }
 
+    /// Whether an erasure waits for an offer of `site` that the leader has yet to take.
+    fn owes_offer(&self, state: &State, site: SiteId) -> bool {
+        let taken_in = self.offer.as_ref().map_or(0, |offer| offer.taken_in);
+        let member = state.member(site).filter(|member| !member.removed);
+        member.is_some_and(|it| {
+            self.oldest_pending(taken_in.max(it.slot.clean_through))
+                .is_some()
+        })
+    }
+
     /// Whether an erasure after `clean_through` has been overdue for a whole grace. The next version
     /// must then be clean of it, whatever the holder is waiting for.
     fn is_out_of_time(&self, clean_through: LogIndex, state: &State, now: Millis) -> bool {
@@ -152,6 +164,7 @@ enum Verdict<'a> {
 /// A version on its way to the ledger.
 struct Next {
     is_being_written: bool,
+    ends_round: bool,
     changes: Vec<SlotChange>,
     relay: Relay,
     /// The manifests that are not in the ledger yet.
@@ -170,6 +183,7 @@ pub(super) struct Slots {
     current: Option<Relay>,
     pub(super) depot: Depot,
     pub(super) pace: Pace,
+    pub(super) round: Option<Round>,
     readers: Readers,
     /// When an erasure that earlier leaders did not clear runs out of time.
     inherited_due_at: Option<Millis>,
@@ -202,6 +216,7 @@ impl Slots {
             current: None,
             depot: Depot::default(),
             pace: Pace::default(),
+            round: None,
             readers: Readers::default(),
             inherited_due_at: None,
             late_since: None,
@@ -296,6 +311,9 @@ impl Slots {
     }
 
     pub(super) fn offer(&mut self, site: SiteId, offer: Offer) {
+        if let Some(round) = &mut self.round {
+            round.note_offer(site, &offer);
+        }
         let progress = self.progress(site);
         progress.waiting = Some(offer.made_at(progress.heard_at));
     }
@@ -321,6 +339,43 @@ impl Slots {
         ) = Default::default();
     }
 
+    /// Returns whether a round has just begun.
+    pub(super) fn begin_round(&mut self, state: &State, now: Millis, listing: Listing) -> bool {
+        let (sites, line_bytes_a_ms) = (self.readers.count(), self.pace.line_bytes_a_ms());
+        if self.round.is_some()
+            || !listing.needs_round(sites, sites, line_bytes_a_ms)
+            || !self.pace.allows_round(now)
+            || !self.held_back.is_empty()
+        {
+            return false;
+        }
+        let owes_offer = |&(&site, progress): &(&SiteId, &SiteProgress)| {
+            !progress.pending.is_empty() && progress.owes_offer(state, site)
+        };
+        let holders = Vec::from_iter(self.sites.iter().filter(owes_offer).map(|(&site, _)| site));
+        if !listing.needs_round(holders.len(), sites, line_bytes_a_ms) {
+            return false;
+        }
+        let round = self.round.insert(Round::begin(state, now, holders));
+        for (&site, progress) in &self.sites {
+            (progress.waiting.iter()).for_each(|offer| round.note_offer(site, offer));
+        }
+        self.pace.give_new_turns();
+        true
+    }
+
+    /// Whether the next version ends the round. One that needs no version ends at once.
+    fn is_round_due(&mut self, state: &State, now: Millis) -> bool {
+        let is_published = |(site, erased_at)| {
+            let oldest = self.sites.get(&site).and_then(|it| it.pending.front());
+            oldest.is_none_or(|it| it.log_index > erased_at) || !state.belongs(site)
+        };
+        self.round.take_if(|it| it.holders().all(is_published));
+        let is_silent =
+            |site| (self.sites.get(&site)).is_none_or(|it| now >= it.heard_at + GRACE_MS);
+        (self.round.as_mut()).is_some_and(|round| round.is_due(now, is_silent))
+    }
+
     /// Takes the waiting offers that the next version has room for.
     fn take_offers(&mut self, state: &State, quotas: &mut Quotas, now: Millis) {
         let mut room_bytes = self.pace.advance(now);
@@ -330,7 +385,8 @@ impl Slots {
             match progress.urgency(state, now, |offer| is_fit(site, offer)) {
                 None => {}
                 Some(Urgency::Refresh) => refreshes.push((site, progress)),
-                Some(Urgency::Erasure) if !self.pace.has_turn(site) && !has_ended_reprieves() => {}
+                Some(Urgency::Erasure)
+                    if !has_turn(&self.pace, &self.round, now, site) && !has_ended_reprieves() => {}
                 Some(Urgency::Erasure | Urgency::Immediate) => {
                     let taken_bytes = progress.take_offer(quotas, now, site, Purpose::Offer);
                     if taken_bytes.is_some() {
@@ -368,6 +424,9 @@ impl Slots {
             return None;
         }
         self.readers.set(self.readers(state, now));
+        // A leader's first version waits for every offer in any case.
+        let is_first = self.current.is_none();
+        let ends_round = self.is_round_due(state, now) || (is_first && self.round.is_some());
         self.take_offers(state, quotas, now);
         let spec = state.plans().serving.spec.name();
         let is_fit = fitness(state, &self.readers);
@@ -404,7 +463,7 @@ impl Slots {
         drop(is_fit);
         if !changed {
             self.note_taken_in(&taken_in);
-            self.attesters()
+            self.attesters(now)
                 .for_each(|progress| progress.released.append(&mut progress.attestations));
             return None;
         }
@@ -423,10 +482,10 @@ impl Slots {
             let is_dropped = progress.offer.take().or(tainted).is_some();
             is_dropped && progress.waiting.is_none()
         });
-        self.attesters()
+        self.attesters(now)
             .for_each(|progress| progress.publishing.append(&mut progress.attestations));
         self.depot.follow(&next.relay);
-        self.next = Some(next);
+        self.next = Some(Next { ends_round, ..next });
         Some(excluded)
     }
 
@@ -513,10 +572,11 @@ impl Slots {
     }
 
     /// The sites whose attestations need not wait for an offer's turn.
-    fn attesters(&mut self) -> impl Iterator<Item = &mut SiteProgress> {
+    fn attesters(&mut self, now: Millis) -> impl Iterator<Item = &mut SiteProgress> {
         let sites = self.sites.iter_mut();
-        sites.filter_map(|(&site, progress)| {
-            let awaits_turn = progress.attests_waiting_offer() && !self.pace.has_turn(site);
+        let (pace, round) = (&self.pace, &self.round);
+        sites.filter_map(move |(&site, progress)| {
+            let awaits_turn = progress.attests_waiting_offer() && !has_turn(pace, round, now, site);
             (!awaits_turn).then_some(progress)
         })
     }
@@ -628,22 +688,31 @@ impl Slots {
         }
     }
 
-    /// The publication is in the ledger. Returns how many bytes of it a site lacks that has the last.
-    pub(super) fn published(&mut self, state: &State) -> usize {
+    /// The publication is in the ledger. Returns how many bytes of it a site lacks that has the last,
+    /// and whether it ends a round.
+    pub(super) fn published(&mut self, state: &State) -> (usize, bool) {
         for (site, member) in state.members() {
             self.progress(site)
                 .pending
                 .retain(|erasure| erasure.log_index > member.slot.clean_through);
         }
+        let ends_round = self.next.as_ref().is_some_and(|next| next.ends_round);
+        let round = self.round.take_if(|_| ends_round);
+        let marked = round.map(Round::into_marked).unwrap_or_default();
         let relay = self.next.take().map(|next| {
             self.note_taken_in(&next.taken_in);
             next.relay
         });
         let before = self.current.take().map(|relay| Basis::Sent(relay.outline));
-        self.current = relay.map(|relay| relay.published_at(state.last_index()));
+        self.current = relay.map(|relay| relay.published_at(state.last_index(), marked));
         let bytes = |relay: &mut Relay| relay.enclosing(&before.unwrap_or_default()).bytes;
-        self.current.as_mut().map_or(0, bytes)
+        (self.current.as_mut().map_or(0, bytes), ends_round)
     }
+}
+
+/// Whether an offer of `site` that an erasure waits for may be taken now.
+fn has_turn(pace: &Pace, round: &Option<Round>, now: Millis, site: SiteId) -> bool {
+    pace.has_turn(site) && !round.as_ref().is_some_and(|it| it.holds_back(now, site))
 }
 
 /// Tells whether a version may have an offer of a site.
@@ -699,6 +768,7 @@ fn assemble(
     }
     let next = Next {
         is_being_written: false,
+        ends_round: false,
         changes,
         relay: Relay::new(spec, &slots),
         descriptions,

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::{encode, encoded_bytes};
 use crate::sealing::{Cover, CoverChange};
-use crate::{Digest, SiteId};
+use crate::{Digest, LogIndex, SiteId};
 
 /// A longer cover is mostly a list of members, of which a version changes few.
 const BYTES_MAX: usize = 8 << 10;
@@ -18,11 +18,20 @@ const PARTS_MAX: usize = BYTES_MAX / 100;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ShelvedCover(Arc<CoverChange>);
 
+/// Which of a hospital's covers a site asks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WantedCover {
+    /// The one with this [digest](ShelvedCover::digest).
+    Listed(Digest),
+    /// The one that its maker has marked for this [round](crate::ToSite::Round), or for a later one.
+    OfRound(LogIndex),
+}
+
 /// What a site asks of a hub's shelf.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct WantedCovers {
-    /// For each of some hospitals, the [digest](ShelvedCover::digest) of one of its covers.
-    pub covers: BTreeMap<SiteId, Digest>,
+    /// By maker.
+    pub covers: BTreeMap<SiteId, WantedCover>,
     /// The hub looks for no more of them once its answer has so many bytes.
     pub enough_bytes: usize,
 }

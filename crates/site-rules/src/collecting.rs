@@ -6,13 +6,13 @@
 
 use std::collections::BTreeMap;
 
-use tamsin_protocol::{Digest, LogIndex, Millis, ShelvedCover, SlotUpdate, VersionUpdate};
+use tamsin_protocol::{
+    Digest, LogIndex, Millis, ShelvedCover, SlotUpdate, VersionUpdate, WantedCover,
+};
 
+use super::ahead::Ahead;
 use super::interface::Output;
-use super::shelves::{Delivery, Shelves, Want, Wants};
-
-/// A version is given up after one part in so many of a lease, however its covers are arriving.
-const LEASE_DIVISOR: Millis = 4;
+use super::shelves::{Delivery, LEASE_DIVISOR, Shelves, Want, Wants};
 
 /// A version whose covers are on their way.
 struct Awaited {
@@ -44,17 +44,19 @@ impl Collecting {
     }
 
     /// Begins to want the covers that `version` lists, unless they are at hand.
-    pub(super) fn begin(&mut self, now: Millis, version: VersionUpdate) {
+    pub(super) fn begin(&mut self, now: Millis, version: VersionUpdate, ahead: Option<&Ahead>) {
         let (mut before, mut wants) = (std::mem::take(&mut self.collected), Wants::new());
         for slot in version.slots.iter() {
             let SlotUpdate::Listed(presence, digest) = *slot else {
                 continue;
             };
-            if let Some(cover) = before.remove(&digest) {
+            if let Some(cover) = before
+                .remove(&digest)
+                .or_else(|| ahead?.find(presence.site, digest))
+            {
                 self.collected.insert(digest, cover);
             } else {
-                let lacking_at = Vec::new();
-                wants.insert(presence.site, Want { digest, lacking_at });
+                wants.insert(presence.site, Want::new(WantedCover::Listed(digest)));
             }
         }
         self.awaited = Some(Awaited {
@@ -69,13 +71,16 @@ impl Collecting {
             return;
         };
         for (maker, digest, cover) in delivery.covers {
-            if wants.get(&maker).is_some_and(|want| want.digest == digest) {
+            if wants
+                .get(&maker)
+                .is_some_and(|want| want.which == WantedCover::Listed(digest))
+            {
                 wants.remove(&maker);
                 self.collected.insert(digest, cover);
             }
         }
-        for (maker, digest) in delivery.lacks {
-            if let Some(want) = wants.get_mut(&maker).filter(|it| it.digest == digest) {
+        for (maker, which) in delivery.wanted.into_iter().filter(|_| delivery.is_final) {
+            if let Some(want) = wants.get_mut(&maker).filter(|it| it.which == which) {
                 want.lacking_at.push(delivery.source);
             }
         }
@@ -91,7 +96,7 @@ impl Collecting {
     ) -> Option<Collected> {
         let Awaited { since, wants, .. } = self.awaited.as_ref()?;
         if now < since + lease_ms / LEASE_DIVISOR && shelves.may_bring(now, wants) {
-            shelves.ask(now, wants, outputs);
+            shelves.ask(now, wants, &[], outputs);
             return None;
         }
         let mut version = self.awaited.take()?.version;

@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use tamsin_protocol::{
     Attestation, CALL_PATIENTS_MAX, Call, CallId, Claim, Contribution, Digest, LogIndex, Millis,
-    Pseudonym, Purge, Receipt, Reply, RosterSignature, Seal, ShelvedCover, SignedHead, ToHub,
-    ToSite, TrainingPlans, Welcome,
+    Pseudonym, Purge, Receipt, Reply, RosterSignature, Seal, SignedHead, ToHub, ToSite,
+    TrainingPlans, Welcome,
 };
 use tamsin_transparency::{Growth, Hash, Head};
 
+use super::ahead::Ahead;
 use super::collecting::{Collected, Collecting};
 use super::core::Core;
 use super::holdings::CatchUp;
@@ -18,6 +19,7 @@ use super::recovery::{History, Restoring};
 use super::reports::StatedLoss;
 use super::reprieves::Reprieves;
 use super::shelves::Source;
+use super::shelving::Shelving;
 
 /// How long a purge waits for its retraining, so that one signature can cover both. A learner that
 /// subtracts needs a few milliseconds.
@@ -65,8 +67,7 @@ pub(super) struct Session {
     batches: VecDeque<(u64, LogIndex)>,
     reprieves: Reprieves,
     losses: StatedLoss,
-    /// Whether the leader has asked it to leave its covers with the hubs.
-    is_shelving: bool,
+    shelving: Shelving,
     pub(super) collecting: Collecting,
     unsent_offer: Option<(u64, Arc<Contribution>)>,
     /// Purges whose retraining may yet overtake them, oldest first, and when each is due.
@@ -117,7 +118,7 @@ impl Session {
             batches: VecDeque::new(),
             reprieves: Reprieves::default(),
             losses: StatedLoss::default(),
-            is_shelving: false,
+            shelving: Shelving::default(),
             collecting: Collecting::default(),
             unsent_offer: None,
             unsent_purges: VecDeque::new(),
@@ -131,7 +132,7 @@ impl Session {
         core.trouble = None;
         core.exchange.begin_session();
         core.versions.begin_session();
-        core.shelves.unlink(Source::Leader);
+        core.shelves.end_session();
         core.outputs.extend([
             Output::Follow(plans),
             Output::AttestedEarlier(catch_up.attested),
@@ -179,7 +180,8 @@ impl Session {
                 return self.history.extend(core, head, &proof);
             }
             ToSite::Grant { .. } | ToSite::Keys(_) | ToSite::Version { .. } if self.removed => {}
-            ToSite::Pieces(_) | ToSite::MemberReports(_) if self.removed => {}
+            ToSite::Pieces(_) | ToSite::MemberReports(_) | ToSite::Round { .. } if self.removed => {
+            }
             // Only the site knows whether its disk is fit to serve, and it says so by asking.
             ToSite::Grant { asked_at, .. } if Some(asked_at) > self.asked_at => return Err(None),
             ToSite::Grant {
@@ -274,12 +276,19 @@ impl Session {
                 if self.collecting.is_waiting() {
                     return Err(None);
                 }
-                self.collecting.begin(now, version);
+                (self.collecting).begin(now, version, core.shelves.ahead.as_ref());
                 return self.take_collected(core, now);
             }
             ToSite::UseShelves => {
-                self.is_shelving = true;
                 core.shelves.link(Source::Leader);
+                self.shelving.begin(core);
+            }
+            ToSite::Round { log_index, holders } => {
+                if holders.contains(&core.settings.incarnation.site) {
+                    self.shelving.join(core, log_index, self.last_erasure());
+                }
+                let (before, size) = (core.shelves.ahead.take(), self.head().size);
+                core.shelves.ahead = Some(Ahead::follow(before, now, (log_index, size), &holders));
             }
             ToSite::Fetch(fetch) => core.send(ToHub::Pieces(core.exchange.answer(&fetch))),
             ToSite::Pieces(pieces) => return core.versions.receive_pieces(now, &pieces),
@@ -398,6 +407,7 @@ impl Session {
         match (self.collecting).advance(now, lease_ms, &mut core.shelves, outputs) {
             None => {}
             Some(Collected::Whole(version)) => {
+                core.shelves.leave_round_for(version.log_index);
                 core.send(ToHub::Received(version.log_index));
                 core.versions.receive(&version)?;
             }
@@ -467,6 +477,7 @@ impl Session {
             .chain(self.earlier_heads.iter().copied());
         let mut unsigned = heads.take_while(|head| self.cosigned_watermark < Some(head.watermark));
         if let Some(head) = unsigned.find(|head| core.serving.has_left(head.watermark)) {
+            core.shelves.leave_round_for(head.watermark);
             let settings = &core.settings;
             self.cosigned_watermark = Some(head.watermark);
             core.send(ToHub::Cosign(SignedHead::sign(
@@ -505,6 +516,7 @@ impl Session {
     fn leave(&mut self, core: &mut Core) {
         core.withdraw();
         (self.removed, self.collecting) = (true, Collecting::default());
+        self.shelving = Shelving::default();
         core.trouble = Some(match self.history.is_consistent() {
             true => Trouble::Removed,
             false => Trouble::RemovedAndDiverged,
@@ -567,6 +579,7 @@ impl Session {
         }
         core.outputs
             .extend(self.reprieves.take_news().map(Output::Reprieve));
+        self.shelving.forget_cover();
         core.last_batch += 1;
         self.batches.push_back((core.last_batch, last_erasure));
         core.outputs.push(Output::Erase {
@@ -623,13 +636,8 @@ impl Session {
             let messages =
                 exchange.offer(&core.settings, others, (applied, taken_in), contribution);
             for message in messages {
-                if self.is_shelving
-                    && let ToHub::Offer { contribution, .. } = &message
-                    && let Some(cover) = ShelvedCover::of(&contribution.cover())
-                {
-                    let shelve = ToHub::Shelve { applied, cover };
-                    core.shelves.tell_all(&shelve, &mut core.outputs);
-                }
+                self.shelving
+                    .offer(core, &message, batch == core.last_batch);
                 core.send(message);
             }
         }

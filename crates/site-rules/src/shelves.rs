@@ -5,14 +5,23 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tamsin_protocol::{Digest, Millis, ShelvedCover, SiteId, ToHub, WantedCovers};
+use tamsin_protocol::{
+    Digest, LogIndex, Millis, ShelvedCover, SiteId, ToHub, WantedCover, WantedCovers,
+};
 
+use super::ahead::Ahead;
 use super::interface::Output;
 
 /// A hub from which nothing has arrived for this long is no longer waited for.
 const SILENCE_MS: Millis = 500;
 /// To 400 sites that are 40 ms away, this is twice what a gigabit line holds.
 const PORTION_BYTES: usize = 24 << 10;
+/// Covers are awaited for one part in so many of a lease, however they are arriving.
+pub(super) const LEASE_DIVISOR: Millis = 4;
+/// A hub that had no cover of a round is asked again this long after the last asking.
+const POLL_MS: Millis = 30;
+/// That grows to one part in so many of the round's age.
+const POLL_DIVISOR: Millis = 8;
 
 /// A hub with a shelf.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -56,9 +65,16 @@ impl Request {
 
 /// A cover that the site lacks.
 pub(super) struct Want {
-    pub(super) digest: Digest,
+    pub(super) which: WantedCover,
     /// The hubs that have answered without it.
     pub(super) lacking_at: Vec<Source>,
+}
+
+impl Want {
+    pub(super) fn new(which: WantedCover) -> Self {
+        let lacking_at = Vec::new();
+        Self { which, lacking_at }
+    }
 }
 
 /// By maker.
@@ -67,16 +83,20 @@ pub(super) type Wants = BTreeMap<SiteId, Want>;
 /// What a hub has answered.
 pub(super) struct Delivery {
     pub(super) source: Source,
-    /// Those that it was asked for, each with its maker and its digest.
+    pub(super) wanted: BTreeMap<SiteId, WantedCover>,
+    /// Those of them that it has sent, each with its maker and its digest.
     pub(super) covers: Vec<(SiteId, Digest, ShelvedCover)>,
-    /// Those that it was asked for and does not have.
-    pub(super) lacks: BTreeMap<SiteId, Digest>,
+    /// Whether it has looked for all of them.
+    pub(super) is_final: bool,
 }
 
 /// The hubs to which the site is linked.
 #[derive(Default)]
 pub(super) struct Shelves {
     sources: BTreeMap<Source, Option<Request>>,
+    /// When each was asked, if it then had nothing.
+    empty_at: BTreeMap<Source, Millis>,
+    pub(super) ahead: Option<Ahead>,
 }
 
 impl Shelves {
@@ -86,6 +106,35 @@ impl Shelves {
 
     pub(super) fn unlink(&mut self, source: Source) {
         self.sources.remove(&source);
+    }
+
+    /// The session with the leader has ended, if there was one.
+    pub(super) fn end_session(&mut self) {
+        self.unlink(Source::Leader);
+        self.ahead.iter_mut().for_each(Ahead::inherit);
+    }
+
+    /// Lets go of a round's covers, unless they are clean of all that the version at `log_index` is.
+    pub(super) fn leave_round_for(&mut self, log_index: LogIndex) {
+        self.ahead.take_if(|ahead| ahead.ends_with(log_index));
+    }
+
+    /// Lets go of a round's covers if they are old, or if the site has no lease.
+    pub(super) fn expire_round(&mut self, now: Millis, lease_ms: Millis, is_leased: bool) {
+        let is_old = |ahead: &Ahead| now >= ahead.began_at() + lease_ms / LEASE_DIVISOR;
+        self.ahead.take_if(|ahead| !is_leased || is_old(ahead));
+    }
+
+    /// Asks for the covers of the round that have yet to come.
+    pub(super) fn ask_ahead(&mut self, now: Millis, outputs: &mut Vec<Output>) {
+        if let Some(ahead) = self.ahead.take() {
+            let poll_ms = POLL_MS.max(now.saturating_sub(ahead.began_at()) / POLL_DIVISOR);
+            self.empty_at
+                .retain(|_, asked_at| now < *asked_at + poll_ms);
+            let resting = Vec::from_iter(self.empty_at.keys().copied());
+            self.ask(now, ahead.wants(), &resting, outputs);
+            self.ahead = Some(ahead);
+        }
     }
 
     pub(super) fn hear(&mut self, now: Millis, hub: u8) {
@@ -111,8 +160,14 @@ impl Shelves {
         self.live(now).any(|(source, _)| may_have(source))
     }
 
-    /// Asks each hub that owes no answer for its share of the `wants` that no other is working on.
-    pub(super) fn ask(&mut self, now: Millis, wants: &Wants, outputs: &mut Vec<Output>) {
+    /// Asks each hub that owes no answer and is not `resting` for its share of the `wants` that no other is working on.
+    pub(super) fn ask(
+        &mut self,
+        now: Millis,
+        wants: &Wants,
+        resting: &[Source],
+        outputs: &mut Vec<Output>,
+    ) {
         let is_follower = |source: &Source| *source != Source::Leader;
         let live = Vec::from_iter(self.live(now).map(|(source, _)| source));
         let followers = Vec::from_iter(live.iter().copied().filter(is_follower));
@@ -125,20 +180,24 @@ impl Shelves {
             BTreeSet::from_iter(requests.flat_map(|it| it.wanted.covers.keys().copied()));
         for &source in &live {
             let place = self.sources.get_mut(&source).expect("it is linked");
-            if place.is_some() {
+            if place.is_some() || resting.contains(&source) {
                 continue;
             }
             let enough_bytes = source.portion_bytes();
-            let share = (wants.len() * enough_bytes).div_ceil(shared_bytes);
+            let share = (wants.len() * enough_bytes).div_ceil(shared_bytes.max(1));
             let is_for_it = |(maker, want): &(&SiteId, &Want)| {
                 let is_nowhere_else = || followers.iter().all(|it| want.lacking_at.contains(it));
                 !asked.contains(maker)
                     && !want.lacking_at.contains(&source)
                     && (sharers.contains(&source) || is_nowhere_else())
             };
-            let some = wants.iter().filter(is_for_it);
-            let some = some.take(share.min(2 * enough_bytes / ShelvedCover::USUAL_BYTES));
-            let covers = BTreeMap::from_iter(some.map(|(&maker, want)| (maker, want.digest)));
+            // The hub has nearly every listed cover, so a longer request would be sent in vain.
+            let listed_max = 2 * enough_bytes / ShelvedCover::USUAL_BYTES;
+            let some = wants.iter().filter(is_for_it).take(share).enumerate();
+            let some = some.take_while(|&(place, (_, want))| {
+                place < listed_max || matches!(want.which, WantedCover::OfRound(_))
+            });
+            let covers = BTreeMap::from_iter(some.map(|(_, (&maker, want))| (maker, want.which)));
             if covers.is_empty() {
                 continue;
             }
@@ -167,27 +226,30 @@ impl Shelves {
         let source = Some(Source::Follower(hub)).filter(|it| self.sources.contains_key(it));
         let source = source.unwrap_or(Source::Leader);
         let request = self.sources.get_mut(&source)?.take()?;
-        let (mut lacks, mut covers, mut bytes) = (request.wanted.covers, Vec::new(), 0);
-        for (maker, cover) in answer {
+        let (wanted, mut covers, mut bytes) = (request.wanted.covers, Vec::new(), 0);
+        for (maker, cover) in answer.into_iter().take(wanted.len()) {
             let digest = cover.digest();
-            if lacks.get(&maker) == Some(&digest) {
-                lacks.remove(&maker);
+            let is_wanted = |&which: &WantedCover| match which {
+                WantedCover::Listed(listed) => listed == digest,
+                WantedCover::OfRound(_) => cover.fits(),
+            };
+            if wanted.get(&maker).is_some_and(is_wanted) {
                 bytes += cover.bytes();
                 covers.push((maker, digest, cover));
             }
         }
-        if bytes >= request.wanted.enough_bytes {
-            // The hub has not looked for the rest.
-            lacks.clear();
-        }
+        (self.empty_at).extend(covers.is_empty().then_some((source, request.sent_at)));
         let patience_ms = 2 * now.saturating_sub(request.sent_at) + SILENCE_MS;
         for other in self.sources.values_mut().flatten().filter(|_| bytes > 0) {
             other.lags_at = other.lags_at.min(other.sent_at + patience_ms);
         }
-        Some(Delivery {
+        let delivery = Delivery {
             source,
+            wanted,
             covers,
-            lacks,
-        })
+            is_final: bytes < request.wanted.enough_bytes,
+        };
+        (self.ahead.iter_mut()).for_each(|ahead| ahead.receive(&delivery));
+        Some(delivery)
     }
 }

@@ -36,6 +36,7 @@ mod persons;
 mod recovery_log;
 mod reprieves;
 mod rollback;
+mod rounds;
 mod scenario;
 mod site;
 mod stays;
@@ -78,8 +79,10 @@ pub struct Counts {
     pub starts_by_keepers: u64,
     /// Times that a site served a version before all its members had arrived.
     pub partial_versions: u64,
-    /// Covers that sites collected from hubs that did not lead.
+    /// Covers that sites collected from the hubs' shelves.
     pub collected_covers: u64,
+    /// Steps after which a site had covers that no version had listed yet.
+    pub steps_with_covers_ahead: u64,
     /// Versions that a site gave up, because some of their covers did not come.
     pub missed_versions: u64,
     /// Hospitals that joined.
@@ -160,6 +163,7 @@ impl std::ops::AddAssign for Counts {
         self.starts_by_keepers += other.starts_by_keepers;
         self.partial_versions += other.partial_versions;
         self.collected_covers += other.collected_covers;
+        self.steps_with_covers_ahead += other.steps_with_covers_ahead;
         self.missed_versions += other.missed_versions;
         self.admissions += other.admissions;
         self.joint_decisions += other.joint_decisions;

@@ -21,6 +21,7 @@ use crate::disk::Disk;
 use crate::keepers::{Copies, Guarded, never_stored};
 use crate::persons::{LinkViolation, Persons, forbid};
 use crate::reprieves::TimeLimits;
+use crate::rounds::Bases;
 use crate::{Counts, Patients, Scenario, stays};
 
 /// A broken promise.
@@ -29,6 +30,8 @@ use crate::{Counts, Patients, Scenario, stays};
 pub enum Violation {
     #[error("{0} can answer from a model of {1:?}, who are fenced")]
     ServesFenced(SiteId, Patients),
+    #[error("{0} keeps a base that it collected ahead, of {1:?}, who are fenced")]
+    KeepsFencedBase(SiteId, Patients),
     #[error("{0} can answer from a model of {1:?}, who wait in the draft of a fenced erasure")]
     ServesWaiting(SiteId, Patients),
     #[error("{0} can answer from a model of {1:?}, whose time of serving while retraining is over")]
@@ -186,6 +189,7 @@ pub(crate) struct Oracle {
     pub reportable: Told,
     pub guarded: Guarded,
     pub copies: Copies,
+    pub bases: Bases,
     /// What it has said in any history.
     pub ever: Told,
     /// Those who have waited in a draft ever since the erasure that caused it was fenced.
@@ -260,6 +264,7 @@ impl Oracle {
             said_at: Vec::new(),
             reportable: Told::default(),
             guarded: Guarded::default(),
+            bases: Bases::default(),
             copies: Copies::default(),
             ever: Told::default(),
             waiting: Patients::default(),

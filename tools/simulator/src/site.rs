@@ -262,6 +262,12 @@ impl SiteProcess {
         for output in self.site.take_outputs() {
             self.carry_out(env, disk, output);
         }
+        env.counts.steps_with_covers_ahead += u64::from(self.site.covers_ahead().next().is_some());
+        let fenced = env.oracle.bases.ahead_at(&self.site) & env.oracle.promised.fenced;
+        if !fenced.is_empty() {
+            let violation = Violation::KeepsFencedBase(site_id(self.index), fenced);
+            env.oracle.violation.get_or_insert(violation);
+        }
         self.step_engine(env, disk);
         if let Some(Trouble::Forged(why)) = self.site.trouble() {
             let violation = Violation::RefusedVersion(site_id(self.index), why);
@@ -465,6 +471,9 @@ impl SiteProcess {
         match output {
             Output::Send(mut message) => {
                 self.note_links(env, &mut message);
+                if env.scenario.lists_covers {
+                    env.oracle.bases.note_message(site_id(self.index), &message);
+                }
                 if let ToHub::Call(_, tamsin_protocol::Call::RestoreLists(lists)) = &message {
                     let long = lists.iter().filter(|list| list.pseudonyms().len() > 1);
                     env.counts.returned_lists += long.count() as u64;
@@ -651,7 +660,10 @@ impl SiteProcess {
                 Report::Contribution {
                     batch,
                     contribution,
-                } => self.site.contributed(batch, contribution),
+                } => {
+                    (env.oracle.bases).note_contribution(site_id(self.index), &contribution);
+                    self.site.contributed(batch, contribution)
+                }
                 Report::Purged(purges) => self.site.purged(now, purges),
                 Report::Retrained(purges) => self.site.retrained(purges),
                 Report::StaysToRemove(stays) => {

@@ -271,6 +271,7 @@ fn covers_that_are_collected_from_the_other_hubs_keep_every_promise() {
         counts.collected_covers > 20_000 && counts.missed_versions > 1_000,
         "{counts:?}"
     );
+    assert!(counts.steps_with_covers_ahead > 20_000, "{counts:?}");
 }
 
 #[test]

@@ -8,6 +8,26 @@ use crate::output::Output;
 use crate::settings::GRACE_MS;
 
 impl LeaderState {
+    /// Begins a [round](crate::round) if one is due, so that the sites collect bases while the holders work.
+    pub(super) fn begin_round(&mut self, state: &State, outputs: &mut Vec<Output>, now: Millis) {
+        if self.is_trusted(state) && self.slots.begin_round(state, now, self.listing) {
+            for (site, _) in state.members() {
+                self.tell_round(state, outputs, site);
+            }
+        }
+    }
+
+    fn tell_round(&mut self, state: &State, outputs: &mut Vec<Output>, site: SiteId) {
+        let session = self.sessions.get(&site);
+        if session.is_some_and(|session| session.versions.is_shelving)
+            && state.belongs(site)
+            && let Some(round) = &mut self.slots.round
+        {
+            let news = round.news(state);
+            self.tell(state, outputs, site, news);
+        }
+    }
+
     /// A version has just been published.
     pub(super) fn announce_version(
         &mut self,
@@ -15,7 +35,7 @@ impl LeaderState {
         outputs: &mut Vec<Output>,
         now: Millis,
     ) {
-        let bytes = self.slots.published(state);
+        let (bytes, ends_round) = self.slots.published(state);
         for (site, _) in state.members() {
             self.tell_version(state, outputs, site);
         }
@@ -24,7 +44,7 @@ impl LeaderState {
             session.is_welcomed() && state.belongs(site) && is_heard
         });
         let (sites, log_index) = (listening.count(), state.last_index());
-        self.slots.pace.sent(now, log_index, sites, sites * bytes);
+        (self.slots.pace).sent(now, log_index, (sites, sites * bytes), ends_round);
     }
 
     /// Sends `site` the newest version, now or in its [turn](crate::fan_out).
@@ -49,7 +69,9 @@ impl LeaderState {
             return;
         };
         let (listing, sites) = (self.listing, self.slots.reader_count());
-        if !session.versions.is_shelving && listing.needs_shelves(state.members().count()) {
+        let begins_shelving =
+            !session.versions.is_shelving && listing.needs_shelves(state.members().count());
+        if begins_shelving {
             session.versions.is_shelving = true;
             outputs.push(Output::Send(session.link, ToSite::UseShelves));
         }
@@ -57,7 +79,12 @@ impl LeaderState {
         let is_worth_listing = |bytes| listing.is_worth(sites * bytes, line_bytes_a_ms);
         let reader = (site, self.ticked_at);
         let next_update = |relay| (session.versions).next_update(relay, reader, is_worth_listing);
-        let Some(update) = self.slots.current().and_then(next_update) else {
+        let update = self.slots.current().and_then(next_update);
+        // A version ends a site's round, unless the site has just heard that the round goes on.
+        if begins_shelving || update.is_some() {
+            self.tell_round(state, outputs, site);
+        }
+        let Some(update) = update else {
             return;
         };
         (self.fan_out).note_sent(site, update.version.log_index, update.bytes);

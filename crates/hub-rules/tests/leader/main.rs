@@ -69,6 +69,7 @@ mod set_aside;
 mod shelves;
 mod slow_leaders;
 mod stopping;
+mod storm_rounds;
 mod storms;
 mod strangers;
 mod takeover;

@@ -7,8 +7,8 @@ use tamsin_protocol::*;
 use crate::members::offer_parts;
 use crate::script::*;
 
-/// The leader of so many hubs, with a base of each site in service. Site 1 holds the patient.
-fn serving(hubs: u8, sites: u16) -> Script {
+/// The leader of so many hubs, with a base of each site in service. Each holds the patients 0 to 7.
+pub fn serving(hubs: u8, sites: u16) -> Script {
     let mut hub = hub(1, hubs, sites, true);
     hub.observe(0, &[], 0);
     let mut script = Script::of(hub, &[]);
@@ -39,7 +39,7 @@ fn offer_all(script: &mut Script, sites: u16, base: &str) {
     }
 }
 
-/// Erases a patient whom every site holds, and publishes the new bases of the first so many.
+/// Erases a patient, and publishes the new bases of the first so many sites.
 fn erase(script: &mut Script, patient: u8, offering: u16) {
     let call = ToHub::Call(0, Call::erase([Pseudonym([patient; 16])]));
     script.hub.receive(script.now, 2, call);
@@ -49,7 +49,7 @@ fn erase(script: &mut Script, patient: u8, offering: u16) {
     script.write_all();
 }
 
-fn last_version(script: &Script, site: u16) -> VersionUpdate {
+pub fn last_version(script: &Script, site: u16) -> VersionUpdate {
     let version = script.said.iter().rev().find_map(|said| match said {
         (to, ToSite::Version { version, .. }) if *to == site => Some(version.clone()),
         _ => None,
@@ -57,7 +57,7 @@ fn last_version(script: &Script, site: u16) -> VersionUpdate {
     version.expect("the site was sent a version")
 }
 
-fn listed(version: &VersionUpdate) -> Vec<Digest> {
+pub fn listed(version: &VersionUpdate) -> Vec<Digest> {
     let digests = version.slots.iter().filter_map(|slot| match slot {
         SlotUpdate::Listed(_, digest) => Some(*digest),
         _ => None,
@@ -81,11 +81,12 @@ fn a_storm_costs_the_leader_under_a_tenth_of_a_round_if_other_hubs_can_carry_it(
 
 #[test]
 fn a_small_federation_and_a_single_erasure_take_no_further_round_trip() {
-    for (sites, offering) in [(10, 10), (100, 1)] {
+    for (sites, patient, offering) in [(10, 0, 10), (100, 99, 1)] {
         let mut script = serving(3, sites);
         let is_shelving = script.said.iter().any(|(_, it)| *it == ToSite::UseShelves);
         assert_eq!(is_shelving, sites == 100);
-        erase(&mut script, 0, offering);
+        script.enrol(1, Pseudonym([99; 16]));
+        erase(&mut script, patient, offering);
         assert_eq!(listed(&last_version(&script, 1)), []);
     }
 }
@@ -181,14 +182,22 @@ fn shelve(shelf: &mut Shelf, now: Millis, applied: LogIndex, content: &str) -> T
     };
     let cover = ShelvedCover::of(&contribution.cover()).unwrap();
     let wanted = ToHub::Collect(WantedCovers {
-        covers: [(SiteId(1), cover.digest())].into(),
+        covers: [(SiteId(1), WantedCover::Listed(cover.digest()))].into(),
         enough_bytes: 1,
     });
-    shelf.receive(now, SiteId(1), ToHub::Shelve { applied, cover });
+    shelf.receive(
+        now,
+        SiteId(1),
+        ToHub::Shelve {
+            applied,
+            round: None,
+            cover,
+        },
+    );
     wanted
 }
 
-fn has(shelf: &mut Shelf, wanted: &ToHub) -> bool {
+pub fn has(shelf: &mut Shelf, wanted: &ToHub) -> bool {
     shelf.receive(0, SiteId(2), wanted.clone()) != Some(ToSite::Covers(Vec::new()))
 }
 

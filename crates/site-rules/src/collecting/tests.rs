@@ -89,7 +89,7 @@ impl Trial {
     /// Returns how long it took, and how many covers the site had if it gave the version up.
     fn collect(&mut self, hospitals: u16) -> (Millis, Option<usize>) {
         let (mut collecting, began_at) = (Collecting::default(), self.now);
-        collecting.begin(began_at, listing(hospitals));
+        collecting.begin(began_at, listing(hospitals), None);
         loop {
             let (now, mut outputs) = (self.now, Vec::new());
             for (_, hub, covers) in self.answers.extract_if(.., |(at, ..)| *at <= now) {
