@@ -191,8 +191,8 @@ pub struct Hub {
     pub wait_for_all_sites: bool,
     #[serde(default, deserialize_with = "groups_of_sites")]
     pub fail_together: Vec<Vec<tamsin_protocol::SiteId>>,
-    // Unset by default, so that the leader goes by the speed of its line. At 0 the other hubs carry every
-    // base, which relieves the leader's line most, but adds a round trip to each single erasure. Set it
+    // Unset by default, so that the leader goes by the speed of its line. At 0 the other hubs carry nearly
+    // every base, which relieves the leader's line most, but adds a round trip to each single erasure. Set it
     // if that line is metered or shared. See journal/decisions/the-round-of-bases.md.
     pub list_covers_from_kib: Option<u32>,
     pub founding: Founding,

@@ -111,6 +111,9 @@ impl HubProcess {
             Input::Wake => {}
             Input::Stop(successor) => self.hub.resign(successor),
             Input::Connect(link, site) => self.hub.connect(link, site_key(site)),
+            // In every other scenario, one cover in eight is on no shelf, so that sites give versions up.
+            Input::Message(_, ToHub::Shelve { cover, .. })
+                if env.scenario.seed.is_multiple_of(2) && cover.digest().0[0] < 32 => {}
             Input::Message(link, message)
                 if env.network.carries(link) && Shelf::takes(&message) =>
             {

@@ -142,7 +142,7 @@ lease = "{lease}"
 # If you lower site_quota_mib, this is 0 unless you set it.
 # site_reserve_mib = 24576
 
-# The sites collect a version's bases from the other hubs once this hub, as leader, would have to send
+# The sites collect a version's bases from all the hubs once this hub, as leader, would have to send
 # more than this of them in all. By default that is what its line carries in 75 ms, from 512 to 8192 KiB.
 # list_covers_from_kib = 512
 
