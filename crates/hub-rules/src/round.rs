@@ -78,7 +78,11 @@ impl Round {
 
     /// Whether the offers of `site` wait for the others'.
     pub(super) fn holds_back(&self, now: Millis, site: SiteId) -> bool {
-        now < self.due_at && self.holders.contains_key(&site)
+        self.is_gathering(now) && self.holders.contains_key(&site)
+    }
+
+    pub(super) fn is_gathering(&self, now: Millis) -> bool {
+        now < self.due_at
     }
 
     /// Tells a site which hospitals' covers it may collect and keep as of the ledger's last entry. A slot that

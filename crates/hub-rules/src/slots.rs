@@ -395,7 +395,9 @@ impl Slots {
                 }
             }
         }
-        if room_bytes == 0 {
+        // The round's version will replace most of those offers.
+        let is_gathering = self.round.as_ref().is_some_and(|it| it.is_gathering(now));
+        if room_bytes == 0 || is_gathering {
             return;
         }
         refreshes.sort_by_key(|(_, progress)| Reverse(progress.taken_at));

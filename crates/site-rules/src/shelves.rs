@@ -14,6 +14,9 @@ use super::interface::Output;
 
 /// A hub from which nothing has arrived for this long is no longer waited for.
 const SILENCE_MS: Millis = 500;
+/// A portion that has taken twice as long as the last, and this much more, has probably lost a packet. TCP
+/// needs at least 200 ms to mend that, so any hub that is free is asked for the same covers.
+const HEDGE_MS: Millis = 60;
 /// To 400 sites that are 40 ms away, this is twice what a gigabit line holds.
 const PORTION_BYTES: usize = 24 << 10;
 /// Covers are awaited for one part in so many of a lease, however they are arriving.
@@ -96,6 +99,8 @@ pub(super) struct Shelves {
     sources: BTreeMap<Source, Option<Request>>,
     /// When each was asked, if it then had nothing.
     empty_at: BTreeMap<Source, Millis>,
+    /// How long the last answer took that brought covers.
+    took_ms: Option<Millis>,
     pub(super) ahead: Option<Ahead>,
 }
 
@@ -154,6 +159,14 @@ impl Shelves {
         sources.filter(move |(_, asked)| asked.is_none_or(|it| !it.is_overdue(now)))
     }
 
+    /// Those of them whose portions are asked of no other hub.
+    fn prompt(&self, now: Millis) -> impl Iterator<Item = (Source, Option<&Request>)> {
+        let patience_ms = self.took_ms.map(|took_ms| 2 * took_ms + HEDGE_MS);
+        let is_late = move |it: &Request| patience_ms.is_some_and(|ms| now >= it.sent_at + ms);
+        self.live(now)
+            .filter(move |(_, asked)| !asked.is_some_and(is_late))
+    }
+
     /// Whether some hub may still hand over one of `wants`.
     pub(super) fn may_bring(&self, now: Millis, wants: &Wants) -> bool {
         let may_have = |source| wants.values().any(|it| !it.lacking_at.contains(&source));
@@ -169,16 +182,16 @@ impl Shelves {
         outputs: &mut Vec<Output>,
     ) {
         let is_follower = |source: &Source| *source != Source::Leader;
-        let live = Vec::from_iter(self.live(now).map(|(source, _)| source));
-        let followers = Vec::from_iter(live.iter().copied().filter(is_follower));
+        let prompt = Vec::from_iter(self.prompt(now).map(|(source, _)| source));
+        let followers = Vec::from_iter(prompt.iter().copied().filter(is_follower));
         // The leader's line is spared unless it saves a round trip, or only the leader has a cover.
         let is_long = wants.len() * ShelvedCover::USUAL_BYTES > followers.len() * PORTION_BYTES;
-        let sharers = if is_long { &live } else { &followers };
+        let sharers = if is_long { &prompt } else { &followers };
         let shared_bytes: usize = sharers.iter().map(|it| it.portion_bytes()).sum();
-        let requests = self.live(now).filter_map(|(_, asked)| asked);
+        let requests = self.prompt(now).filter_map(|(_, asked)| asked);
         let mut asked =
             BTreeSet::from_iter(requests.flat_map(|it| it.wanted.covers.keys().copied()));
-        for &source in &live {
+        for &source in &prompt {
             let place = self.sources.get_mut(&source).expect("it is linked");
             if place.is_some() || resting.contains(&source) {
                 continue;
@@ -239,7 +252,9 @@ impl Shelves {
             }
         }
         (self.empty_at).extend(covers.is_empty().then_some((source, request.sent_at)));
-        let patience_ms = 2 * now.saturating_sub(request.sent_at) + SILENCE_MS;
+        let took_ms = now.saturating_sub(request.sent_at);
+        self.took_ms = (bytes > 0).then_some(took_ms).or(self.took_ms);
+        let patience_ms = 2 * took_ms + SILENCE_MS;
         for other in self.sources.values_mut().flatten().filter(|_| bytes > 0) {
             other.lags_at = other.lags_at.min(other.sent_at + patience_ms);
         }

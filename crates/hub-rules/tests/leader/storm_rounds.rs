@@ -60,6 +60,8 @@ fn storm() -> Script {
 fn sites_hear_of_the_round_before_any_offer_and_offers_that_come_one_by_one_make_one_version() {
     let mut script = storm();
     assert!((1..=SITES).all(|site| last_round(&script, site) == Some(everyone())));
+    // This offer has a new stay, and still has the patient.
+    offer_parts(&mut script, SITES, 0, "tainted", &[]);
     for first in (1..=SITES).step_by(10) {
         script.pass(50, &everyone());
         offer_clean(&mut script, first..=first + 9, "clean");

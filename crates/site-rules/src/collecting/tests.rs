@@ -141,10 +141,17 @@ fn hubs_that_hang_cost_half_a_second_once() {
 }
 
 #[test]
-fn a_slow_hub_gets_twice_as_long_as_another_took_and_half_a_second() {
+fn a_portion_that_takes_over_twice_as_long_as_another_is_asked_of_a_second_hub() {
+    let mut trial = Trial::new([40, 40, 400]);
+    assert_eq!(trial.collect(4), (2 * 40 + 60 + 40, None));
+}
+
+#[test]
+fn a_slow_hub_that_alone_has_a_cover_gets_twice_as_long_as_another_took_and_half_a_second() {
     let mut trial = Trial::new([40, 200, 60_000]);
     trial.is_arriving = true;
-    assert_eq!(trial.collect(4), (900 + 200, None));
+    trial.has = |hub, maker| maker.0 < 4 || hub == 3;
+    assert_eq!(trial.collect(4), (900 + 40, Some(3)));
 }
 
 #[test]
