@@ -151,7 +151,7 @@ fn a_slow_hub_that_alone_has_a_cover_gets_twice_as_long_as_another_took_and_half
     let mut trial = Trial::new([40, 200, 60_000]);
     trial.is_arriving = true;
     trial.has = |hub, maker| maker.0 < 4 || hub == 3;
-    assert_eq!(trial.collect(4), (900 + 40, Some(3)));
+    assert_eq!(trial.collect(4), (900, Some(3)));
 }
 
 #[test]
