@@ -89,12 +89,14 @@ pub enum ToHub {
     MemberReport(MemberReport),
     /// The site's [standing](Hello::trail) has changed.
     Trail(TrailStanding),
-    /// To a hub that does not lead, the cover of an [`Self::Offer`], for other sites to collect.
+    /// To each hub, the cover of an [`Self::Offer`], for other sites to collect. They need not know its
+    /// digest if it is marked for a [round](ToSite::Round).
     Shelve {
         applied: LogIndex,
+        round: Option<LogIndex>,
         cover: ShelvedCover,
     },
-    /// Asks such a hub for covers that a version has listed.
+    /// Asks a hub for covers from its shelf.
     Collect(WantedCovers),
     /// In place of [`Self::Received`]: the site has given up the version at this log index, since it could
     /// collect only the covers with these digests.
@@ -507,8 +509,15 @@ pub enum ToSite {
     AwaitingConsent,
     /// For the rest of the session, the site is to [shelve](ToHub::Shelve) its covers.
     UseShelves,
-    /// Answers [`ToHub::Collect`] with as many as the hub has.
-    Covers(Vec<ShelvedCover>),
+    /// Answers [`ToHub::Collect`] with those that the hub has, each with its maker.
+    Covers(Vec<(SiteId, ShelvedCover)>),
+    /// A version will soon have new covers of these hospitals, which are in order. Each is to mark its first
+    /// clean one for the round with this log index, and every site may collect those. As of the head last sent,
+    /// none of their slots is clean of a later erasure.
+    Round {
+        log_index: LogIndex,
+        holders: Arc<[SiteId]>,
+    },
 }
 
 impl ToSite {
