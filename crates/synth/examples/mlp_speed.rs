@@ -2,29 +2,17 @@
 //!
 //! `cargo run --release -p tamsin-synth --example mlp_speed -- RECORDS WIDTH`
 
+mod timing;
+
 use std::error::Error;
-use std::hash::{DefaultHasher, Hash, Hasher};
-use std::time::{Duration, Instant};
 
 use tamsin_learn::{Members, Stop};
 use tamsin_synth::{Population, Settings};
 
+use self::timing::time;
+
 const HOSPITALS: u32 = 40;
 const SHARDS: u32 = 20;
-
-/// Prints the least time that `work` takes, and a digest of its result.
-fn time<T: Hash>(what: &str, repeats: u32, mut work: impl FnMut() -> T) -> T {
-    let (mut least, mut result) = (Duration::MAX, work());
-    for _ in 0..repeats {
-        let began = Instant::now();
-        result = work();
-        least = least.min(began.elapsed());
-    }
-    let mut digest = DefaultHasher::new();
-    result.hash(&mut digest);
-    println!("{what}: {least:.2?}, {:016x}", digest.finish());
-    result
-}
 
 fn main() -> Result<(), Box<dyn Error>> {
     let numbers = std::env::args().skip(1).map(|text| text.parse());

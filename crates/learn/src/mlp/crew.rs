@@ -1,18 +1,20 @@
 //! Several threads that take the same steps together, each for some blocks of one network's units.
 //!
-//! No sum is split among them, so the bits are those of one thread. They meet twice in every step,
+//! No sum is split among them, so the bits are those of one thread. They meet in every step,
 //! which pays only while each has a core. So they work in short rounds, and [`Staffing`] gives each
 //! round as many threads as the last one kept busy.
 
+use std::iter::repeat_with;
 use std::ops::Range;
-use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed};
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::{AcqRel, Acquire};
+use std::sync::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use std::time::{Duration, Instant};
 
-use super::network::{BLOCK, Lanes};
+use super::passes::Column;
 
-/// A larger batch is worked through in parts of this many records.
-pub const PART_ROWS: usize = 128;
+/// Each thread fetches every record for itself, so one with fewer units than this gains too little.
+pub const UNITS_PER_THREAD: usize = 64;
 
 /// How long a round lasts. Starting its threads takes a few hundredths of that.
 pub const ROUND: Duration = Duration::from_millis(25);
@@ -25,41 +27,23 @@ const BUSY_SHARE_MIN: f64 = 0.55;
 /// For how many rounds a halved crew stays as it is.
 const ROUNDS_BEFORE_GROWING: u32 = 16;
 
-/// Numbers that one thread writes and others read after the next meeting. They fill one cache line.
+/// What one thread tells the others of a part. They read it after the next meeting.
 #[derive(Default)]
 #[repr(align(64))]
-pub struct Note([AtomicU32; BLOCK]);
-
-impl Note {
-    #[inline(always)]
-    pub fn write(&self, values: &[f32]) {
-        for (cell, value) in self.0.iter().zip(values) {
-            cell.store(value.to_bits(), Relaxed);
-        }
-    }
-
-    #[inline(always)]
-    pub fn first(&self) -> f32 {
-        f32::from_bits(self.0[0].load(Relaxed))
-    }
-
-    #[inline(always)]
-    pub fn read(&self) -> Lanes {
-        std::array::from_fn(|unit| f32::from_bits(self.0[unit].load(Relaxed)))
-    }
+pub struct Note {
+    /// What each of its units adds to the records' log-odds.
+    pub outputs: Vec<Column>,
+    /// Whether it asks that the round end with this part.
+    pub is_last: bool,
 }
 
 /// What the threads of one round share.
 pub struct Crew {
     pub size: usize,
     blocks: usize,
-    rows: usize,
-    /// For each block and then each record, what the block's units add to the log-odds.
-    outputs: Vec<Note>,
-    /// For each record, its risk less its label.
-    pub errors: Vec<Note>,
-    /// The first thread sets this before a meeting, and all read it before the next.
-    pub is_round_over: AtomicBool,
+    /// Each thread's note. Parts use the two sets in turn, so that a thread can write its next note while
+    /// others still read its last, and none ever waits for these locks.
+    notes: [Vec<RwLock<Note>>; 2],
     arrivals: Box<Arrivals>,
 }
 
@@ -70,34 +54,31 @@ struct Arrivals(AtomicUsize);
 
 impl Crew {
     /// The fewest threads that are as quick as `threads` would be.
-    pub fn new(threads: usize, blocks: usize, batch_rows: usize) -> Self {
-        let rows = batch_rows.min(PART_ROWS);
-        let notes = |count| std::iter::repeat_with(Note::default).take(count).collect();
+    pub fn new(threads: usize, blocks: usize) -> Self {
+        let size = blocks.div_ceil(blocks.div_ceil(threads));
         Self {
-            size: blocks.div_ceil(blocks.div_ceil(threads)),
+            size,
             blocks,
-            rows,
-            outputs: notes(blocks * rows),
-            errors: notes(rows),
-            is_round_over: AtomicBool::new(false),
+            notes: [(); 2].map(|()| repeat_with(RwLock::default).take(size).collect()),
             arrivals: Box::default(),
         }
     }
 
-    /// One thread's share of `count` blocks or records.
-    pub fn share(&self, thread: usize, count: usize) -> Range<usize> {
-        count * thread / self.size..count * (thread + 1) / self.size
+    /// One thread's blocks.
+    pub fn share(&self, thread: usize) -> Range<usize> {
+        self.blocks * thread / self.size..self.blocks * (thread + 1) / self.size
     }
 
-    #[inline(always)]
-    pub fn output(&self, block: usize, row: usize) -> &Note {
-        &self.outputs[block * self.rows + row]
+    /// A thread's own note of the part with this number.
+    pub fn note(&self, part: usize, thread: usize) -> RwLockWriteGuard<'_, Note> {
+        let note = self.notes[part % 2][thread].write();
+        note.expect("training never panics")
     }
 
-    /// What each block adds to one record's log-odds, in order.
-    #[inline(always)]
-    pub fn outputs_for(&self, row: usize) -> impl Iterator<Item = Lanes> {
-        (0..self.blocks).map(move |block| self.output(block, row).read())
+    /// All notes of that part, in the order of their units.
+    pub fn notes(&self, part: usize) -> impl Iterator<Item = RwLockReadGuard<'_, Note>> {
+        let notes = self.notes[part % 2].iter();
+        notes.map(|note| note.read().expect("training never panics"))
     }
 
     /// Returns once every thread has called it, and says how long that took. A step lasts about ten
@@ -120,6 +101,7 @@ impl Crew {
 }
 
 /// How many threads the next round gets.
+#[derive(Clone, Copy)]
 pub struct Staffing {
     pub most: usize,
     pub threads: usize,

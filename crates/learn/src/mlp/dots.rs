@@ -20,13 +20,12 @@ pub fn dots(arch: Arch, weights: &[u8], inputs: &[i16]) -> [i32; UNITS] {
     for (number, unit) in units.iter_mut().enumerate() {
         *unit = &weights[number * inputs.len()..][..inputs.len()];
     }
-    match arch {
-        #[cfg(target_arch = "x86_64")]
-        Arch::V3(simd) => with_avx2(simd, &units, inputs),
-        #[cfg(target_arch = "x86_64")]
-        Arch::V4(simd) => with_avx2(*simd, &units, inputs),
-        _ => units.map(|weights| portably(weights, inputs)),
+    #[cfg(target_arch = "x86_64")]
+    if let Some(simd) = crate::vectors::avx2_of(arch) {
+        return with_avx2(simd, &units, inputs);
     }
+    _ = arch;
+    units.map(|weights| portably(weights, inputs))
 }
 
 fn portably(weights: &[[u8; STRIDE]], inputs: &[[i16; STRIDE]]) -> i32 {

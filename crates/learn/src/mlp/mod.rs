@@ -1,14 +1,18 @@
 //! `mlp`: a small network for each shard, trained by Adam and served as an ensemble.
 
+mod adam;
 mod behaviour;
 mod crew;
 mod dots;
 mod network;
+mod passes;
+mod records;
 mod serving;
 mod state;
 #[cfg(test)]
 mod tests;
 mod training;
+mod units;
 
 use std::sync::Arc;
 

@@ -55,7 +55,7 @@ fn model(mlp: &Mlp, parts: &[Part]) -> Option<Arc<dyn Model>> {
 fn a_slice_that_would_take_years_can_be_stopped() {
     let mlp = mlp(
         FEATURES,
-        &SETTINGS.replace("epochs = 8", "epochs = 4000000000"),
+        &SETTINGS.replace("32\nepochs = 8", "128\nepochs = 4000000000"),
     )
     .unwrap();
     let (stop, mut run) = (Stop::default(), mlp.run(1));
@@ -104,6 +104,49 @@ fn every_instruction_set_gives_the_same_bits() {
     }
 }
 
+/// The digests are of a release that worked out every unit for every record.
+#[test]
+fn leaving_out_dead_and_inactive_units_changes_no_bit() {
+    let names = "HR O2Sat Temp SBP MAP DBP Resp EtCO2 BaseExcess HCO3 FiO2 pH PaCO2 SaO2 AST BUN Calcium \
+                 Chloride Creatinine Glucose Lactate Magnesium Phosphate Potassium Hct";
+    let summaries =
+        "'last', 'step', 'short', 'long', 'rise', 'high', 'low', 'seen', 'count', 'rate'";
+    let signal =
+        |name| format!("{{ name = '{name}', normal = [1, 9], summaries = [{summaries}] }},");
+    let signals = String::from_iter(names.split(' ').map(signal));
+    let features = format!("format = 1\nsignal = [{signals}]");
+    for (batch_rows, golden) in [(5, "d25a1c72"), (32, "da20f609"), (45, "044c71c0")] {
+        let settings = format!(
+            "width = 80\nepochs = {}\nbatch_rows = {batch_rows}\nlearning_rate = 0.02\nshrinkage = 0.1",
+            8 * batch_rows
+        );
+        let widest = mlp(&features, &settings).unwrap();
+        for (arch, cores) in crate::vectors::every_arch().zip([1, 2, 1]) {
+            let mlp = Mlp {
+                arch,
+                ..widest.clone()
+            };
+            let (mut run, mut checkpoint) = (mlp.run(3), mlp.start([1; 32]).unwrap());
+            run.use_cores(cores);
+            for number in 0..3 {
+                let mut stay = mlp.features.made_up_stay(number);
+                (stay.iter_mut()).for_each(|row| row.label = Some(row.hour.is_multiple_of(4)));
+                run.read(vec![stay]);
+                checkpoint = run.train(checkpoint, [2; 32], &Stop::default()).unwrap();
+            }
+            let state = State::decode(&checkpoint, mlp.shape.weight_count()).unwrap();
+            let is_still =
+                |block: &[network::Lanes], unit: usize| block.iter().all(|it| it[unit] == 0.0);
+            let blocks = mlp.shape.blocks(&state.momentum);
+            let still = blocks.flat_map(|it| (0..BLOCK).filter(move |&unit| is_still(it, unit)));
+            let still = still.count();
+            assert!((10..70).contains(&still), "{still} units are dead");
+            let digest = format!("{:?}", Digest::of("golden", &[&checkpoint]));
+            assert_eq!(digest, golden, "{arch:?}, {batch_rows} rows");
+        }
+    }
+}
+
 #[test]
 fn a_held_out_stay_changes_no_member_and_only_the_checkpoints_of_a_model_spec_that_says_so() {
     let train = |settings: &str, held_out: &[Vec<Row>]| {
@@ -130,9 +173,9 @@ fn a_held_out_stay_changes_no_member_and_only_the_checkpoints_of_a_model_spec_th
 
 #[test]
 fn any_number_of_cores_gives_the_same_bits() {
-    for batch_rows in [3, 32, 2 * crew::PART_ROWS + 13] {
+    for batch_rows in [3, 32, 2 * passes::PART_ROWS + 13] {
         let settings = format!(
-            "width = 80\nepochs = 8\nbatch_rows = {batch_rows}\nlearning_rate = 0.01\nshrinkage = 0.01"
+            "width = 272\nepochs = 8\nbatch_rows = {batch_rows}\nlearning_rate = 0.01\nshrinkage = 0.01"
         );
         let mlp = mlp(FEATURES, &settings).unwrap();
         let on = |cores| {
@@ -151,11 +194,17 @@ fn any_number_of_cores_gives_the_same_bits() {
 #[test]
 fn training_resumes_from_a_checkpoint_as_if_it_had_never_stopped() {
     let settings = Settings::parse(SETTINGS).unwrap();
-    let mut unbroken = State::new(vec![0.5; 3]);
-    unbroken.step(&mut [1.0, -2.0, 3.0], &settings);
-    let mut resumed = State::decode(&unbroken.encode(), 3).unwrap();
+    let step = |state: &mut State, gradient: f32| {
+        state.steps += 1;
+        let before = [state.weights[0], state.momentum[0], state.variance[0]];
+        [state.weights[0], state.momentum[0], state.variance[0]] =
+            adam::Adam::at(state.steps, &settings).step(before, gradient, 0.0);
+    };
+    let mut unbroken = State::new(vec![0.5]);
+    step(&mut unbroken, 1.0);
+    let mut resumed = State::decode(&unbroken.encode(), 1).unwrap();
     for state in [&mut unbroken, &mut resumed] {
-        state.step(&mut [-0.5, 1.0, 0.25], &settings);
+        step(state, -0.5);
     }
     assert_eq!(
         resumed.weights, unbroken.weights,
