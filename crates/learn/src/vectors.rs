@@ -88,6 +88,24 @@ pub(crate) fn prefetch(address: *const f32) {
     _ = address;
 }
 
+/// Fills `into` with the values at `places`.
+#[inline(always)]
+pub(crate) fn gather(values: &[f32], places: &[u16], into: &mut [f32]) {
+    // Eight are read before any is written, which saves most of the loop's own work.
+    let (eights, rest) = places.as_chunks::<8>();
+    let (into_eights, into_rest) = into[..places.len()].as_chunks_mut::<8>();
+    for (into, places) in into_eights.iter_mut().zip(eights) {
+        let mut eight = [0.0; 8];
+        for lane in 0..8 {
+            eight[lane] = values[usize::from(places[lane])];
+        }
+        *into = eight;
+    }
+    for (into, &place) in into_rest.iter_mut().zip(rest) {
+        *into = values[usize::from(place)];
+    }
+}
+
 /// Eight rows of eight words as eight columns.
 #[inline(always)]
 pub(crate) fn transpose(arch: Arch, rows: [&[f32; 8]; 8]) -> [[f32; 8]; 8] {

@@ -8,7 +8,7 @@ use std::hint::select_unpredictable;
 use tamsin_records::Row;
 
 use super::{Direction, Features, INPUT_LIMIT, Lanes, SIGNALS_MAX};
-use crate::vectors::vectorised;
+use crate::vectors::{gather, vectorised};
 
 const SHORT_HALF_LIFE_HOURS: f32 = 2.0;
 const LONG_HALF_LIFE_HOURS: f32 = 8.0;
@@ -255,19 +255,17 @@ impl<'a> History<'a> {
     /// the declared ones, one at a time.
     fn write(&self, inputs: &mut [f32]) {
         assert_eq!(inputs.len(), self.features.width());
-        let mut table = [[0.0; SIGNALS_MAX]; Summary::COUNT];
         vectorised(
             self.features.arch,
             #[inline(always)]
             || {
+                let mut table = [[0.0; SIGNALS_MAX]; Summary::COUNT];
                 for lane in 0..SIGNALS_MAX {
                     self.summarise(lane, &mut table);
                 }
+                gather(table.as_flattened(), &self.features.places, inputs);
             },
         );
-        for (value, input) in inputs.iter_mut().zip(&self.features.inputs) {
-            *value = table[input.summary as usize][input.signal];
-        }
     }
 
     #[inline(always)]

@@ -36,6 +36,8 @@ pub struct Features {
     columns: Columns,
     signals: Vec<Signal>,
     inputs: Vec<Input>,
+    /// Where each input lies in a table of all summaries of all signals.
+    places: Vec<u16>,
     panel: Panel,
     one_hour: Passage,
     arch: Arch,
@@ -69,6 +71,7 @@ impl Features {
             columns: columns.map_err(|error| refuse(error.to_string()))?,
             signals: Vec::new(),
             inputs: Vec::new(),
+            places: Vec::new(),
             panel: Panel::new(&[]),
             one_hour: Passage::of(1),
             arch: Arch::new(),
@@ -82,7 +85,13 @@ impl Features {
             return Err(refuse("it declares no summaries".into()));
         }
         features.panel = Panel::new(&features.signals);
-        Ok(features)
+        Ok(features.placed())
+    }
+
+    fn placed(mut self) -> Self {
+        let place = |input: &Input| (input.summary as usize * SIGNALS_MAX + input.signal) as u16;
+        self.places = self.inputs.iter().map(place).collect();
+        self
     }
 
     fn declare(
@@ -144,7 +153,7 @@ impl Features {
     pub fn undirected(mut self) -> Self {
         self.inputs
             .retain(|input| input.direction == Direction::Free);
-        self
+        self.placed()
     }
 
     /// Which inputs tell when and how often things were measured, and nothing of their values.
