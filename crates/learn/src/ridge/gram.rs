@@ -21,7 +21,12 @@ const HOURS_PER_WORD: usize = 4;
 const PANEL: usize = 32;
 const TILE_ROWS: usize = 8;
 
-/// A panel's columns at four hours: a word for each column, with a signed byte for each hour.
+/// x86 takes one side's bytes as unsigned, so a panel has this added to each term.
+const BIAS: i32 = 128;
+/// Flipping these bits adds that to each of a word's terms, or takes it away.
+const TOP_BITS: u32 = 0x8080_8080;
+
+/// A panel's columns at four hours: a word for each column, with an unsigned byte for each hour.
 #[derive(Clone, Copy)]
 #[repr(align(64))]
 struct Words([u32; PANEL]);
@@ -60,12 +65,12 @@ impl Batch {
         last_panel[..rest.len()].copy_from_slice(rest);
         for (number, panel) in self.panels.iter_mut().enumerate() {
             if shift == 0 {
-                panel.push(Words([0; PANEL]));
+                panel.push(Words([TOP_BITS; PANEL]));
             }
             let columns = *full_panels.get(number).unwrap_or(&last_panel);
             let Words(words) = &mut panel[self.hours / HOURS_PER_WORD];
             for lane in 0..PANEL {
-                words[lane] |= u32::from(whole(columns[lane]).cast_unsigned()) << shift;
+                words[lane] ^= u32::from(whole(columns[lane]).cast_unsigned()) << shift;
             }
         }
         self.hours += 1;
@@ -84,30 +89,33 @@ impl Batch {
 
     /// Goes through the triangle a strip of rows at a time, which is the order of its memory.
     ///
-    /// `tile` multiplies a strip's columns, in the form that `prepare` has given them, with a panel's.
-    /// It may add `bias` to each of the panel's bytes first, and the effect of that is taken out here.
+    /// `tile` multiplies a strip's columns with a panel's, and may use what `prepare` has made of them.
+    /// The effect of the panel's [`BIAS`] is taken out here.
     // Inlined, so that it is compiled anew for each instruction set.
     #[inline(always)]
-    fn add_tiles<Prepared>(
+    fn add_tiles<Prepared: Default>(
         &self,
         cells: &mut [Cell],
-        bias: i32,
-        prepare: impl Fn(Strip) -> Prepared,
-        tile: impl Fn(&Prepared, &[Words]) -> Tile,
+        prepare: impl Fn(&Strip, &mut Prepared),
+        tile: impl Fn(&Strip, &Prepared, &[Words]) -> Tile,
     ) {
         let mut sums = [(); TILE_ROWS].map(|()| vec![[0; PANEL]; self.panels.len()]);
+        let mut strip = vec![[0; TILE_ROWS]; self.panels[0].len()];
+        let mut prepared = Prepared::default();
         for top in (0..self.side).step_by(TILE_ROWS) {
-            let in_strip = |words: &Words| words.0.as_chunks().0[top % PANEL / TILE_ROWS];
-            let strip = Vec::from_iter(self.panels[top / PANEL].iter().map(in_strip));
+            for (signed, words) in strip.iter_mut().zip(&self.panels[top / PANEL]) {
+                *signed = words.0.as_chunks().0[top % PANEL / TILE_ROWS];
+                signed.iter_mut().for_each(|word| *word ^= TOP_BITS);
+            }
             let totals = totals(&strip);
-            let strip = prepare(strip);
+            prepare(&strip, &mut prepared);
             for (number, panel) in self.panels[..=top / PANEL].iter().enumerate() {
-                for (sums, of_tile) in sums.iter_mut().zip(&tile(&strip, panel)) {
+                for (sums, of_tile) in sums.iter_mut().zip(&tile(&strip, &prepared, panel)) {
                     sums[number] = *of_tile;
                 }
             }
             for ((row, sums), total) in (top..self.side).zip(&sums).zip(totals) {
-                let (excess, weight) = (bias * total, i64::from(self.weight));
+                let (excess, weight) = (BIAS * total, i64::from(self.weight));
                 for (cell, sum) in cells[triangle::row(row)]
                     .iter_mut()
                     .zip(sums.as_flattened())
@@ -121,7 +129,7 @@ impl Batch {
     }
 }
 
-/// The words of the few columns that make the rows of a tile.
+/// The words of the few columns that make the rows of a tile, with signed bytes.
 type Strip = Vec<[u32; TILE_ROWS]>;
 
 /// The four hours in a word.
@@ -194,7 +202,7 @@ impl Kernel {
             // SAFETY: as above.
             #[cfg(target_arch = "x86_64")]
             Instructions::Avx2 => unsafe { x86::add_with_avx2(batch, cells) },
-            Instructions::Portable => batch.add_tiles(cells, 0, without_zeros, portable_tile),
+            Instructions::Portable => batch.add_tiles(cells, without_zeros, portable_tile),
         }
     }
 }
@@ -203,30 +211,55 @@ impl Kernel {
 /// signals, and passing over their zeros pays unless products are as cheap as with VNNI.
 type SparseStrip = [Vec<(u32, u32)>; TILE_ROWS];
 
-fn without_zeros(strip: Strip) -> SparseStrip {
-    std::array::from_fn(|column| {
-        let (mut kept, mut count) = (vec![(0, 0); strip.len()], 0);
-        for (place, words) in (0..).zip(&strip) {
+/// AVX2 adds two products in 16 bits. They fit if the two signed terms' sizes come to no more than this.
+const PAIR_LIMIT: i32 = i16::MAX as i32 / u8::MAX as i32;
+
+/// A word in which a pair of hours is beyond [`PAIR_LIMIT`] is listed as two, each with one hour of each pair.
+#[inline(always)]
+fn without_zeros(strip: &Strip, sparse: &mut SparseStrip) {
+    let mut largest = [0; TILE_ROWS];
+    for words in strip {
+        for (largest, &word) in largest.iter_mut().zip(words) {
+            *largest = larger_pair(word).max(*largest);
+        }
+    }
+    for (column, kept) in sparse.iter_mut().enumerate() {
+        kept.resize(strip.len(), (0, 0));
+        let (slots, mut count) = (&mut kept[..], 0);
+        for (place, words) in (0..).zip(strip) {
             // A branch here would often be mispredicted.
-            kept[count] = (place, words[column]);
+            slots[count] = (place, words[column]);
             count += usize::from(words[column] != 0);
         }
         kept.truncate(count);
-        kept
-    })
+        for number in (0..count).take_while(|_| largest[column] > PAIR_LIMIT) {
+            let (place, word) = kept[number];
+            if larger_pair(word) > PAIR_LIMIT {
+                kept[number].1 = word & 0x00ff_00ff;
+                kept.push((place, word & 0xff00_ff00));
+            }
+        }
+    }
+}
+
+#[inline(always)]
+fn larger_pair(word: u32) -> i32 {
+    let [a, b, c, d] = hours_in(word);
+    (a.abs() + b.abs()).max(c.abs() + d.abs())
 }
 
 /// The sums of each column of `strip` times each column of `panel`.
-fn portable_tile(strip: &SparseStrip, panel: &[Words]) -> Tile {
+fn portable_tile(_: &Strip, strip: &SparseStrip, panel: &[Words]) -> Tile {
     // The low and the high byte of each half of a word.
     let widen = |halves: i16x8| -> [i16x8; 2] { [(halves << 8_u32) >> 8_u32, halves >> 8_u32] };
+    let unsigned = |halves: [i16x8; 2]| halves.map(|bytes| bytes & i16x8::splat(0xff));
     strip.each_ref().map(|column| {
         let mut sums = [i32x4::ZERO; PANEL / 4];
         for &(place, down) in column {
             let [down_low, down_high] = widen(cast([down; 4]));
             let across: [i16x8; PANEL / 4] = cast(panel[place as usize].0);
             for (sum, across) in sums.iter_mut().zip(across) {
-                let [low, high] = widen(across);
+                let [low, high] = unsigned([across, across >> 8_u32]);
                 *sum += low.dot(down_low) + high.dot(down_high);
             }
         }
@@ -237,7 +270,6 @@ fn portable_tile(strip: &SparseStrip, panel: &[Words]) -> Tile {
 #[cfg(target_arch = "x86_64")]
 mod x86 {
     use std::arch::x86_64::*;
-    use std::convert::identity;
 
     use pulp::bytemuck::cast;
 
@@ -245,42 +277,39 @@ mod x86 {
 
     #[target_feature(enable = "avx512f,avx512vnni")]
     pub(super) fn add_with_vnni(batch: &Batch, cells: &mut [Cell]) {
-        // The instruction takes one side's bytes as unsigned. Flipping their top bits adds 128.
-        let top_bits = _mm512_set1_epi8(i8::MIN);
-        batch.add_tiles(cells, 128, identity, |strip, panel| {
-            let mut sums = [[_mm512_setzero_si512(); 2]; TILE_ROWS];
-            for (down, across) in strip.iter().zip(panel) {
-                let [left, right]: [__m512i; 2] = cast(across.0);
-                let across = [
-                    _mm512_xor_si512(left, top_bits),
-                    _mm512_xor_si512(right, top_bits),
-                ];
-                for (sums, down) in sums.iter_mut().zip(down) {
-                    let down = _mm512_set1_epi32(down.cast_signed());
-                    for (sum, across) in sums.iter_mut().zip(across) {
-                        *sum = _mm512_dpbusd_epi32(*sum, across, down);
+        batch.add_tiles(
+            cells,
+            |_, ()| {},
+            |strip, (), panel| {
+                let mut sums = [[_mm512_setzero_si512(); 2]; TILE_ROWS];
+                for (down, across) in strip.iter().zip(panel) {
+                    let across: [__m512i; 2] = cast(across.0);
+                    for (sums, down) in sums.iter_mut().zip(down) {
+                        let down = _mm512_set1_epi32(down.cast_signed());
+                        for (sum, across) in sums.iter_mut().zip(across) {
+                            *sum = _mm512_dpbusd_epi32(*sum, across, down);
+                        }
                     }
                 }
-            }
-            cast(sums)
-        });
+                cast(sums)
+            },
+        );
     }
 
     #[target_feature(enable = "avx2")]
     pub(super) fn add_with_avx2(batch: &Batch, cells: &mut [Cell]) {
         let ones = _mm256_set1_epi16(1);
-        batch.add_tiles(cells, 0, without_zeros, |strip, panel| {
+        // Only a closure is compiled with this function's instructions.
+        let prepare = |strip: &_, sparse: &mut _| without_zeros(strip, sparse);
+        batch.add_tiles(cells, prepare, |_, strip, panel| {
             let mut tile = [[_mm256_setzero_si256(); 4]; TILE_ROWS];
             for (row, column) in tile.iter_mut().zip(strip) {
                 let mut sums = *row;
                 for &(place, down) in column {
                     let across: [__m256i; 4] = cast(panel[place as usize].0);
-                    // One side must be unsigned, so its signs move to the other. No term is -128,
-                    // so the sum of two products never saturates.
                     let down = _mm256_set1_epi32(down.cast_signed());
-                    let size = _mm256_abs_epi8(down);
                     for (sum, across) in sums.iter_mut().zip(across) {
-                        let pairs = _mm256_maddubs_epi16(size, _mm256_sign_epi8(across, down));
+                        let pairs = _mm256_maddubs_epi16(across, down);
                         *sum = _mm256_add_epi32(*sum, _mm256_madd_epi16(pairs, ones));
                     }
                 }
