@@ -5,7 +5,7 @@
 
 use pulp::{Arch, Simd, WithSimd};
 
-use super::network::{BLOCK, Shape, rectify, sigmoid};
+use super::network::{BLOCK, Shape, sigmoid};
 use super::records::{Draws, Example};
 use crate::vectors::{LINE, prefetch, transpose, with_vectors};
 
@@ -13,9 +13,6 @@ use crate::vectors::{LINE, prefetch, transpose, with_vectors};
 pub const PART_ROWS: usize = 32;
 /// So many units are activated side by side, so that no sum waits for its own last addition.
 pub const GROUP: usize = 4;
-/// Each pass over the inputs asks for so many of the coming records, a cache line at a time. A core can
-/// wait for only a few dozen lines at once, and would stand still if it asked for them all.
-const FETCHED_PER_PASS: usize = 4;
 
 /// One number for each record of a part.
 #[derive(Clone, Copy)]
@@ -25,13 +22,21 @@ pub struct Column(pub [f32; PART_ROWS]);
 impl Column {
     pub const ZERO: Self = Self([0.0; PART_ROWS]);
 
+    // These name their vectors, or the compiler would make vectors across neighbouring columns.
     #[inline(always)]
-    fn add(&mut self, other: &Self) {
-        let mut sums = self.0;
-        for row in 0..PART_ROWS {
-            sums[row] += other.0[row];
+    fn add<S: Simd>(&mut self, simd: S, other: &Self) {
+        let sums = S::as_mut_simd_f32s(&mut self.0).0;
+        for (sum, &other) in sums.iter_mut().zip(S::as_simd_f32s(&other.0).0) {
+            *sum = simd.add_f32s(*sum, other);
         }
-        self.0 = sums;
+    }
+
+    #[inline(always)]
+    pub fn times<S: Simd>(mut self, simd: S, factor: f32) -> Self {
+        for value in S::as_mut_simd_f32s(&mut self.0).0 {
+            *value = simd.mul_f32s(*value, simd.splat_f32s(factor));
+        }
+        self
     }
 }
 
@@ -44,14 +49,13 @@ pub struct Part<'a> {
     rows: usize,
     /// The same by input.
     columns: Vec<Column>,
-    /// The next part's records, and how many of them have been asked for.
+    /// The next part's records.
     coming: [Example<'a>; PART_ROWS],
-    fetched: usize,
 }
 
 impl<'a> Part<'a> {
     pub fn new(arch: Arch, shape: Shape) -> Self {
-        let none = [(&[][..], false); PART_ROWS];
+        let none = [&[][..]; PART_ROWS];
         Self {
             arch,
             inputs: shape.inputs,
@@ -59,7 +63,6 @@ impl<'a> Part<'a> {
             rows: 0,
             columns: vec![Column::ZERO; shape.stride()],
             coming: none,
-            fetched: 0,
         }
     }
 
@@ -68,12 +71,12 @@ impl<'a> Part<'a> {
     pub fn take(&mut self, draws: &mut Draws<'a>, rows: usize) {
         (self.examples, self.rows) = (draws.coming, rows);
         draws.advance(rows);
-        (self.coming, self.fetched) = (draws.coming, 0);
+        self.coming = draws.coming;
         let columns = self.columns.as_chunks_mut::<8>().0;
         let eights = &self.examples.as_chunks::<8>().0[..rows.div_ceil(8)];
         for (eight, examples) in eights.iter().enumerate() {
             let mut rows: [&[[f32; 8]]; 8] = [&[]; 8];
-            for (row, (inputs, _)) in rows.iter_mut().zip(examples) {
+            for (row, inputs) in rows.iter_mut().zip(examples) {
                 *row = &inputs.as_chunks().0[..columns.len()];
             }
             for (place, columns) in columns.iter_mut().enumerate() {
@@ -88,15 +91,23 @@ impl<'a> Part<'a> {
         }
     }
 
-    /// The rectified sums of the units that have these rows of weights.
+    /// The rectified sums of the units that have these rows of weights. They are one of so many `groups`, and
+    /// each fetches its share of the coming records meanwhile, a cache line at a time. A core can wait for
+    /// only a few dozen lines at once, and would stand still if it asked for them all.
     #[inline(always)]
-    pub fn activate(&mut self, units: [&[f32]; GROUP], hidden: &mut [Column; GROUP]) {
+    pub fn activate(
+        &self,
+        units: [&[f32]; GROUP],
+        (group, groups): (usize, usize),
+        hidden: &mut [Column; GROUP],
+    ) {
         let activation = Activation {
             part: self,
+            coming: &self.coming[PART_ROWS * group / groups..PART_ROWS * (group + 1) / groups],
             units,
             hidden,
         };
-        with_vectors(activation.part.arch, activation);
+        with_vectors(self.arch, activation);
     }
 
     /// Adds the records' gradients to the row of one unit. It passes over the records at which the unit is
@@ -116,11 +127,12 @@ impl<'a> Part<'a> {
         active &= u32::MAX >> (PART_ROWS - self.rows);
         let mut terms: [(&[S::f32s], f32); PART_ROWS] = [(&[], 0.0); PART_ROWS];
         let terms = &mut terms[..active.count_ones() as usize];
+        // The records have their labels in the place of the output weight, so its sum is made apart.
         let mut of_output = gradient[self.inputs + 1];
         for term in terms.iter_mut() {
             let row = active.trailing_zeros() as usize % PART_ROWS;
             active &= active - 1;
-            let inputs = S::as_simd_f32s(self.examples[row].0).0;
+            let inputs = S::as_simd_f32s(self.examples[row]).0;
             *term = (inputs, errors.0[row] * output_weight);
             of_output += hidden.0[row] * errors.0[row];
         }
@@ -139,7 +151,8 @@ impl<'a> Part<'a> {
 
 /// A function of its own, so that the compiler has every register for its sums.
 struct Activation<'p, 'a> {
-    part: &'p mut Part<'a>,
+    part: &'p Part<'a>,
+    coming: &'p [Example<'a>],
     units: [&'p [f32]; GROUP],
     hidden: &'p mut [Column; GROUP],
 }
@@ -155,19 +168,17 @@ impl WithSimd for Activation<'_, '_> {
             biases[unit] = units[unit][columns.len()];
             units[unit] = &units[unit][..columns.len()];
         }
-        for pair in 0..part.rows.min(PART_ROWS).div_ceil(2 * S::F32_LANES) {
-            let mut coming = [std::ptr::null::<f32>(); FETCHED_PER_PASS];
-            for row in &mut coming {
-                *row = part.coming[part.fetched % PART_ROWS].0.as_ptr();
-                part.fetched += 1;
-            }
+        let pairs = part.rows.min(PART_ROWS).div_ceil(2 * S::F32_LANES);
+        for pair in 0..pairs {
+            let share = self.coming.len() * pair / pairs..self.coming.len() * (pair + 1) / pairs;
+            let coming = &self.coming[share];
             let mut sums = [[simd.splat_f32s(0.0); 2]; GROUP];
             for unit in 0..GROUP {
                 sums[unit] = [simd.splat_f32s(biases[unit]); 2];
             }
             for first in (0..columns.len()).step_by(LINE) {
                 for row in coming {
-                    prefetch(row.wrapping_add(first));
+                    prefetch(row.as_ptr().wrapping_add(first));
                 }
                 for index in first..columns.len().min(first + LINE) {
                     let inputs: [S::f32s; 2] =
@@ -181,13 +192,12 @@ impl WithSimd for Activation<'_, '_> {
                     }
                 }
             }
-            for (hidden, sums) in self.hidden.iter_mut().zip(sums) {
+            let zero = simd.splat_f32s(0.0);
+            for (hidden, mut sums) in self.hidden.iter_mut().zip(sums) {
+                for sum in &mut sums {
+                    *sum = simd.select_f32s(simd.less_than_f32s(zero, *sum), *sum, zero);
+                }
                 S::as_mut_simd_f32s(&mut hidden.0).0.as_chunks_mut().0[pair] = sums;
-            }
-        }
-        for hidden in self.hidden {
-            for sum in &mut hidden.0 {
-                *sum = rectify(*sum);
             }
         }
     }
@@ -223,23 +233,23 @@ impl Shares {
 
     /// Adds the outputs of the next blocks' units.
     #[inline(always)]
-    pub fn add(&mut self, outputs: &[Column]) {
+    pub fn add<S: Simd>(&mut self, simd: S, outputs: &[Column]) {
         for block in outputs.as_chunks::<BLOCK>().0 {
             for (share, output) in self.0.iter_mut().zip(block) {
-                share.add(output);
+                share.add(simd, output);
             }
         }
     }
 
     /// Each record's risk less its label.
     #[inline(always)]
-    pub fn errors(&self, output_bias: f32, part: &Part) -> Column {
+    pub fn errors<S: Simd>(&self, simd: S, output_bias: f32, part: &Part) -> Column {
         let mut errors = Column([output_bias; PART_ROWS]);
         for share in &self.0 {
-            errors.add(share);
+            errors.add(simd, share);
         }
-        for (error, &(_, label)) in errors.0.iter_mut().zip(&part.examples[..part.rows]) {
-            *error = sigmoid(*error) - f32::from(label);
+        for (error, example) in errors.0.iter_mut().zip(&part.examples[..part.rows]) {
+            *error = sigmoid(*error) - example[part.inputs + 1];
         }
         errors
     }

@@ -13,12 +13,13 @@ use crate::vectors::Aligned;
 /// An input that is no further from zero than this counts as zero.
 const NEGLIGIBLE: f32 = 1e-6;
 
-/// A record's row, and whether it is septic. The row has 1 in the place of the bias, and then zeros.
-pub type Example<'a> = (&'a [f32], bool);
+/// A record's row. It has 1 in the place of the bias, and its label in that of the output weight.
+pub type Example<'a> = &'a [f32];
 
 struct Slice {
     rows: Aligned,
-    labels: Vec<bool>,
+    count: usize,
+    has_sepsis: bool,
 }
 
 pub struct Records {
@@ -45,26 +46,36 @@ impl Records {
         self.ends.last().copied().unwrap_or(0)
     }
 
-    pub fn newest_labels(&self) -> &[bool] {
-        &self.slices[self.slices.len() - 1].labels
+    /// How many records the newest slice has, and whether any of them is septic.
+    pub fn newest(&self) -> (usize, bool) {
+        let slice = &self.slices[self.slices.len() - 1];
+        (slice.count, slice.has_sepsis)
     }
 
     pub fn add_slice(&mut self, features: &Features, stays: &[Vec<Row>]) {
-        let (most, stride) = (stays.iter().map(Vec::len).sum(), self.shape.stride());
-        let (mut rows, mut labels) = (Aligned::zeros(most * stride), Vec::with_capacity(most));
+        let (most, stride) = (
+            stays.iter().map(Vec::len).sum::<usize>(),
+            self.shape.stride(),
+        );
+        let mut slice = Slice {
+            rows: Aligned::zeros(most * stride),
+            count: 0,
+            has_sepsis: false,
+        };
         for stay in stays {
             features.each_example(stay, |record, inputs| {
                 let Some(label) = record.label else { return };
-                let row = &mut rows[labels.len() * stride..][..stride];
+                let row = &mut slice.rows[slice.count * stride..][..stride];
                 for (cell, &input) in row.iter_mut().zip(inputs) {
                     *cell = if input.abs() > NEGLIGIBLE { input } else { 0.0 };
                 }
-                row[inputs.len()] = 1.0;
-                labels.push(label);
+                (row[inputs.len()], row[inputs.len() + 1]) = (1.0, f32::from(label));
+                slice.count += 1;
+                slice.has_sepsis |= label;
             });
         }
-        self.ends.push(self.count() + labels.len());
-        self.slices.push(Slice { rows, labels });
+        self.ends.push(self.count() + slice.count);
+        self.slices.push(slice);
     }
 
     /// There must be a record to draw.
@@ -89,12 +100,9 @@ impl Records {
                 &slices[self.ends.partition_point(|&end| end <= later)]
             }
         };
-        let record = below(random.next_u64(), slice.labels.len());
+        let record = below(random.next_u64(), slice.count);
         let stride = self.shape.stride();
-        (
-            &slice.rows[record * stride..][..stride],
-            slice.labels[record],
-        )
+        &slice.rows[record * stride..][..stride]
     }
 }
 

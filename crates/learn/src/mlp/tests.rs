@@ -198,7 +198,7 @@ fn training_resumes_from_a_checkpoint_as_if_it_had_never_stopped() {
         state.steps += 1;
         let before = [state.weights[0], state.momentum[0], state.variance[0]];
         [state.weights[0], state.momentum[0], state.variance[0]] =
-            adam::Adam::at(state.steps, &settings).step(before, gradient, 0.0);
+            adam::Adam::at(state.steps, &settings).step(before, gradient);
     };
     let mut unbroken = State::new(vec![0.5]);
     step(&mut unbroken, 1.0);

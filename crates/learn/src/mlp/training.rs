@@ -76,11 +76,11 @@ impl Run for Training {
             shape, settings, ..
         } = self.mlp;
         let mut state = State::decode(&checkpoint, shape.weight_count())?;
-        let newest = self.records.newest_labels();
-        state.rows += newest.len() as u64;
-        state.has_seen_sepsis |= newest.contains(&true);
-        if !newest.is_empty() {
-            let steps = self.draws(newest.len()).div_ceil(settings.batch_rows);
+        let (added, has_sepsis) = self.records.newest();
+        state.rows += added as u64;
+        state.has_seen_sepsis |= has_sepsis;
+        if added > 0 {
+            let steps = self.draws(added).div_ceil(settings.batch_rows);
             let (last_step, mut draws) = (state.steps + steps as u64, self.records.draws(seed));
             while state.steps < last_step {
                 let round = Round {
@@ -189,7 +189,7 @@ impl<'a> WithSimd for Steps<'_, 'a> {
             let ends_step = rows_left == 0;
 
             let mut note = crew.note(number, thread);
-            units.forward(&mut part, &mut note.outputs);
+            units.forward(simd, &part, &mut note.outputs);
             let may_restaff = thread == 0 && ends_step && training.staffing.most > 1;
             note.is_last = round.stop.check().is_err() || (may_restaff && began.elapsed() > ROUND);
             drop(note);
@@ -197,10 +197,10 @@ impl<'a> WithSimd for Steps<'_, 'a> {
 
             let (mut shares, mut is_last) = (Shares::ZERO, false);
             for note in crew.notes(number) {
-                shares.add(&note.outputs);
+                shares.add(simd, &note.outputs);
                 is_last |= note.is_last;
             }
-            let errors = shares.errors(units.output_bias(), &part);
+            let errors = shares.errors(simd, units.output_bias(), &part);
             units.backward(simd, &part, &errors, ends_step);
             if is_last || units.steps == round.last_step {
                 break;

@@ -92,23 +92,21 @@ impl Units {
 
     /// Replaces `outputs` with what each unit adds to the records' log-odds.
     #[inline(always)]
-    pub fn forward(&mut self, part: &mut Part, outputs: &mut Vec<Column>) {
+    pub fn forward<S: Simd>(&mut self, simd: S, part: &Part, outputs: &mut Vec<Column>) {
         let (weights, stride) = (&*self.rows[0], self.shape.stride());
-        for (group, hidden) in self.live.chunks(GROUP).zip(self.hidden.as_chunks_mut().0) {
+        let groups = self.live.chunks(GROUP).zip(self.hidden.as_chunks_mut().0);
+        let count = groups.len();
+        for (number, (group, hidden)) in groups.enumerate() {
             let mut rows = [&weights[group[0] * stride..]; GROUP];
             for (row, unit) in rows.iter_mut().zip(group) {
                 *row = &weights[unit * stride..];
             }
-            part.activate(rows, hidden);
+            part.activate(rows, (number, count), hidden);
         }
         outputs.clear();
         outputs.resize(BLOCK * self.blocks.len(), Column::ZERO);
         for (&unit, hidden) in self.live.iter().zip(&self.hidden) {
-            let (mut output, weight) = (*hidden, weights[unit * stride + self.shape.inputs + 1]);
-            for value in &mut output.0 {
-                *value *= weight;
-            }
-            outputs[unit] = output;
+            outputs[unit] = hidden.times(simd, weights[unit * stride + self.shape.inputs + 1]);
         }
     }
 
@@ -122,7 +120,7 @@ impl Units {
             self.output_gradient += error;
         }
         if let Some(adam) = adam {
-            self.output = adam.step(self.output, std::mem::take(&mut self.output_gradient), 0.0);
+            self.output = adam.step(self.output, std::mem::take(&mut self.output_gradient));
         }
         let (mut survivors, last_gradient) = (0, self.gradients.len() - stride);
         for place in 0..self.live.len() {
@@ -136,7 +134,7 @@ impl Units {
             part.add_gradients(simd, forward, errors, gradient);
             if let Some(adam) = adam {
                 let rows = [&mut *weights, &mut *momenta, variances];
-                step_row(adam, rows, gradient, &self.shrinkage);
+                adam.step_row(rows, gradient, &self.shrinkage);
                 if are_zero(momenta) && are_zero(&weights[..inputs]) && weights[inputs] <= 0.0 {
                     self.dead.push((unit, self.steps));
                     continue;
@@ -161,34 +159,6 @@ impl Units {
                 *step += 1;
             }
         }
-    }
-}
-
-/// It also clears `gradient`.
-#[inline(always)]
-fn step_row(
-    adam: Adam,
-    [weights, momenta, variances]: [&mut [f32]; 3],
-    gradient: &mut [f32],
-    shrinkage: &[f32],
-) {
-    // Whole lines that are copied leave the compiler no remainder to handle, and no overlap to fear.
-    let [weights, momenta, variances, gradient] = [
-        weights.as_chunks_mut::<LINE>().0,
-        momenta.as_chunks_mut().0,
-        variances.as_chunks_mut().0,
-        gradient.as_chunks_mut().0,
-    ];
-    for (line, &shrinkage) in shrinkage.as_chunks::<LINE>().0.iter().enumerate() {
-        let (mut weight, mut momentum, mut variance) =
-            (weights[line], momenta[line], variances[line]);
-        let gradient = std::mem::take(&mut gradient[line]);
-        for lane in 0..LINE {
-            let before = [weight[lane], momentum[lane], variance[lane]];
-            [weight[lane], momentum[lane], variance[lane]] =
-                adam.step(before, gradient[lane], shrinkage[lane]);
-        }
-        (weights[line], momenta[line], variances[line]) = (weight, momentum, variance);
     }
 }
 
@@ -236,10 +206,10 @@ mod tests {
             units.rows[0][place] += nudge;
             let (mut part, mut outputs) = (Part::new(Arch::Scalar, shape), Vec::new());
             part.take(&mut records.draws([2; 32]), 1);
-            units.forward(&mut part, &mut outputs);
+            units.forward(Scalar128b, &part, &mut outputs);
             let mut shares = Shares::ZERO;
-            shares.add(&outputs);
-            let errors = shares.errors(units.output_bias(), &part);
+            shares.add(Scalar128b, &outputs);
+            let errors = shares.errors(Scalar128b, units.output_bias(), &part);
             units.backward(Scalar128b, &part, &errors, false);
             (-libm::logf(errors.0[0] + 1.0), units.gradients[place])
         };
