@@ -21,8 +21,9 @@ use crate::job::{Next, StagedJob};
 use crate::report::Report;
 use crate::resources::Resources;
 
-/// While erasures are pending, the store's upkeep gets a turn only this often.
-const UPKEEP_GAP: Duration = Duration::from_secs(1);
+/// Upkeep that falls due while erasures are pending waits this long. It would hold up their reports, and
+/// compete for the disk with their fence.
+const UPKEEP_DELAY: Duration = Duration::from_secs(1);
 
 /// All that one purge job takes with it.
 struct PurgeJob {
@@ -108,13 +109,13 @@ pub(crate) struct Purger {
     backoff: Option<Backoff>,
     /// Upkeep needs free space and purges do not, so its failures do not hold them up.
     upkeep_backoff: Option<Backoff>,
-    last_upkeep: Timestamp,
+    /// When the next round of upkeep may begin, if one is needed.
+    upkeep_at: Option<Timestamp>,
 }
 
 impl Purger {
     pub fn new(resources: Arc<Resources>, retirement_log: RetirementLog) -> Self {
-        let (took_trash, erased, patients, backoff, upkeep_backoff, last_upkeep) =
-            Default::default();
+        let (took_trash, erased, patients, backoff, upkeep_backoff, upkeep_at) = Default::default();
         Self {
             resources,
             retirement_log: Some(retirement_log),
@@ -123,7 +124,7 @@ impl Purger {
             patients,
             backoff,
             upkeep_backoff,
-            last_upkeep,
+            upkeep_at,
         }
     }
 
@@ -146,9 +147,11 @@ impl Purger {
         };
         let purges =
             self.patients.is_some() || !erasures.contributed.is_empty() || self.backoff.is_some();
-        let upkeep = (self.resources.store.needs_upkeep() || self.upkeep_backoff.is_some())
-            && may_retry(&self.upkeep_backoff)
-            && (erasures.is_empty() || self.last_upkeep + UPKEEP_GAP <= now);
+        let has_erasures = purges || !erasures.is_empty();
+        let upkeep_at = (self.upkeep_at).unwrap_or(now + UPKEEP_DELAY * u32::from(has_erasures));
+        let needs_upkeep = self.resources.store.needs_upkeep() || self.upkeep_backoff.is_some();
+        self.upkeep_at = needs_upkeep.then_some(upkeep_at);
+        let upkeep = needs_upkeep && upkeep_at <= now && may_retry(&self.upkeep_backoff);
         if !(purges || upkeep || self.resources.checkpoint_store.has_trash())
             || !may_retry(&self.backoff)
         {
@@ -191,7 +194,7 @@ impl Purger {
         } = outcome;
         self.retirement_log = Some(retirement_log);
         if let Some(result) = upkeep {
-            self.last_upkeep = now;
+            self.upkeep_at = None;
             self.upkeep_backoff = result
                 .err()
                 .map(|error| Backoff::after(self.upkeep_backoff.take(), &error, now));
@@ -232,14 +235,14 @@ impl Purger {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.retirement_log.is_some() && self.backoffs().next().is_none()
+        self.retirement_log.is_some() && self.alarms().next().is_none()
     }
 
     /// Times at which a purge job may become possible without anything else happening.
     pub fn alarms(&self) -> impl Iterator<Item = Timestamp> {
         self.backoffs()
             .map(|backoff| backoff.retry_at)
-            .chain([self.last_upkeep + UPKEEP_GAP])
+            .chain(self.upkeep_at)
     }
 
     pub fn trouble(&self) -> Option<String> {

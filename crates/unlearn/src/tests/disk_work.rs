@@ -1,5 +1,6 @@
 //! What an erasure costs a holder's disk, with the default learner and its large checkpoints.
 
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -136,8 +137,12 @@ impl Holder {
     }
 
     fn erase(&mut self, person: Person) {
+        self.erase_all(person..person + 1);
+    }
+
+    fn erase_all(&mut self, people: Range<Person>) {
         self.batch += 1;
-        self.scheduler.erase(self.batch, vec![pseudonym(person)]);
+        (self.scheduler).erase(self.batch, people.map(pseudonym).collect());
         let is_retrained = |report: &Report| matches!(report, Report::Retrained(_));
         assert!(self.work().iter().any(is_retrained));
     }
@@ -166,4 +171,35 @@ fn a_run_of_erasures_writes_one_checkpoint_once_it_has_ended() {
     assert_eq!(disk.take_calls(), ["sync"]);
     holder.settle();
     assert_eq!(disk.take_calls(), ["write"]);
+}
+
+#[test]
+fn a_storm_is_reported_before_the_room_that_it_has_freed_is_won_back() {
+    let disk: Arc<WatchedDisk> = Arc::default();
+    let mut holder = Holder::open(&disk);
+    let patients = (20..600).map(|person| patient(person, 0));
+    holder.scheduler.load(patients.collect()).unwrap();
+    holder.settle();
+    let segments = || disk.disk.paths("/data/records");
+    let before = segments();
+    holder.erase_all(0..400);
+    assert_eq!(segments(), before, "the storm waited for a compaction");
+    assert!(!holder.scheduler.is_idle());
+    holder.settle();
+    assert!(segments().iter().all(|segment| !before.contains(segment)));
+}
+
+#[test]
+fn steady_erasures_do_not_put_compaction_off_for_good() {
+    let disk: Arc<WatchedDisk> = Arc::default();
+    let mut holder = Holder::open(&disk);
+    let patients = (20..600).map(|person| patient(person, 0));
+    holder.scheduler.load(patients.collect()).unwrap();
+    let before = disk.disk.paths("/data/records");
+    holder.erase_all(0..400);
+    for person in 400..405 {
+        holder.now += Duration::from_millis(300);
+        holder.erase(person);
+    }
+    assert_ne!(disk.disk.paths("/data/records"), before);
 }
