@@ -378,7 +378,7 @@ impl Inspection {
                 .map(|(_, frame)| frame.clone())
                 .collect();
             run.attribute(patients.iter().map(|frame| frame.pseudonym));
-            let slice_rows = run.read(&patients);
+            let slice_rows = run.read(&patients, &Stop::default())?;
             state = loop {
                 let turn = turns.peek().ok_or(tamsin_learn::Error::Stopped)?;
                 match run.train(state.clone(), turn) {

@@ -176,8 +176,9 @@ impl ShardRun {
         self.slices_read
     }
 
-    /// Takes in the next slice, whose patients come in order of pseudonym, and returns its rows.
-    pub fn read(&mut self, patients: &[Frame]) -> u64 {
+    /// Takes in the next slice, whose patients come in order of pseudonym, and returns its rows. After an error
+    /// the run must be dropped.
+    pub fn read(&mut self, patients: &[Frame], stop: &Stop) -> Result<u64, Error> {
         assert!(
             patients.is_sorted_by_key(|patient| patient.pseudonym),
             "invariant 1: the order of training owes nothing to the order of arrival"
@@ -199,10 +200,11 @@ impl ShardRun {
         let unseen = held_out.iter().flatten();
         unseen.for_each(|stay: &Vec<_>| self.run.note_held_out(stay));
         if let Some(scorecard) = &mut self.scorecard {
-            scorecard.read(&learned, held_out);
+            scorecard.read(&learned, held_out, stop);
         }
+        stop.check()?;
         self.run.read(learned);
-        self.newest.rows
+        Ok(self.newest.rows)
     }
 
     /// See [`Run::attribute`].

@@ -14,6 +14,9 @@ use crate::{Error, Learner, Seed, Stop, Tally};
 /// Begins a checkpoint that has a score before the member's own bytes.
 const FORMAT: &[u8; 4] = b"scr1";
 
+/// An erasure may be waiting for the run to stop, so the base takes in only this many stays at a time.
+const STAYS_AT_ONCE: usize = 512;
+
 /// What a run keeps in order to score its member: the patients who are held out, and a base of the rest.
 pub struct Scorecard {
     learner: Arc<dyn Learner>,
@@ -37,7 +40,8 @@ impl Scorecard {
     }
 
     /// Takes in a slice: the stays that the member learns from, and those of each patient who is held out.
-    pub fn read(&mut self, learned: &[Vec<Row>], mut held_out: Vec<Vec<Vec<Row>>>) {
+    /// Once `stop` is requested it soon returns, and is of no further use.
+    pub fn read(&mut self, learned: &[Vec<Row>], mut held_out: Vec<Vec<Vec<Row>>>, stop: &Stop) {
         let skips_unmeasured = self.learner.skips_unmeasured();
         let counts = |row: &Row| !skips_unmeasured || row.is_measured();
         let rows = held_out.iter().flatten().chain(learned).flatten();
@@ -45,7 +49,13 @@ impl Scorecard {
         (held_out.iter_mut().flatten()).for_each(|stay| stay.retain(counts));
         let learned = Vec::from_iter(learned.iter().map(Vec::as_slice));
         let state = std::mem::replace(&mut self.base_state, Ok(Vec::new()));
-        self.base_state = state.and_then(|it| self.base.train(it, &learned, Seed::default()));
+        let add = |state, stays| {
+            stop.check()?;
+            let no_sum = || Error::ModelSpec("a base must be a sum".into());
+            let sums = self.base.reversible().ok_or_else(no_sum)?;
+            sums.update(state, &[], stays)
+        };
+        self.base_state = state.and_then(|it| learned.chunks(STAYS_AT_ONCE).try_fold(it, add));
         self.held_out.extend(held_out);
         self.held_out.truncate(PATIENTS_SCORED_MAX);
     }
@@ -96,5 +106,24 @@ impl Tally for ScoredTally {
 
     fn score(&self) -> Option<Score> {
         self.score
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::stay;
+    use crate::{blend, default_spec, learner};
+
+    #[test]
+    fn a_run_that_is_stopped_does_not_train_its_base() {
+        let [base, members] = ["ridge", "mlp"].map(|name| learner(&default_spec(name, 1).unwrap()));
+        let learner = blend::over(base.unwrap(), members.unwrap());
+        let (mut card, stop) = (Scorecard::of(&learner).unwrap(), Stop::default());
+        card.read(&[stay(1)], Vec::new(), &stop);
+        assert!(card.base_state.is_ok());
+        stop.request();
+        card.read(&[stay(2)], Vec::new(), &stop);
+        assert!(matches!(card.base_state, Err(Error::Stopped)));
     }
 }

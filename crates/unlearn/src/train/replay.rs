@@ -459,14 +459,14 @@ fn train_slice(
         stop.check()?;
         let known = seen.range(pseudonyms_in(slice));
         let patients = known.filter_map(|&pseudonym| resources.store.read(pseudonym).transpose());
-        run.read(&patients.collect::<Result<Vec<_>, _>>()?);
+        run.read(&patients.collect::<Result<Vec<_>, _>>()?, stop)?;
     }
     let patients = resources.store.read_range(pseudonyms_in(at.slice))?;
     for patient in patients.iter().filter(|patient| patient.summary.rows > 0) {
         seen.insert(patient.pseudonym);
         without_stays.extend(resources.store.erased_stays_not_in(patient));
     }
-    resources.count_trained(run.read(&patients));
+    resources.count_trained(run.read(&patients, stop)?);
     run.attribute(seen.iter().copied());
     let state = run.train(Arc::unwrap_or_clone(state), stop)?;
     Ok(resources.checkpoint_store.make(
