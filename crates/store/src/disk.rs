@@ -3,6 +3,7 @@
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
+use std::panic::resume_unwind;
 use std::path::{Path, PathBuf};
 use std::thread;
 
@@ -10,8 +11,8 @@ use rustix::fs::FallocateFlags;
 
 use crate::Error;
 
-/// The most syncs that [`Disk::sync_each`] has under way at once.
-const SYNCS_AT_ONCE: usize = 8;
+/// Syncs that are under way together share the device's flushes, and reads share its delay.
+const CALLS_AT_ONCE: usize = 8;
 
 /// A file system. Nothing is durable until it is synced: content by its file, names by their
 /// folder.
@@ -45,9 +46,14 @@ pub trait Disk: Send + Sync {
     /// A number to name a file by, which no copy of this disk has used or will use.
     fn unique_number(&self) -> u64;
 
+    /// How many threads may share a long run of calls. A disk that a test drives takes them in turn.
+    fn calls_at_once(&self) -> usize {
+        1
+    }
+
     /// Syncs each of `paths`, in any order or all at once, and gives their results in order.
     fn sync_each(&self, paths: &[PathBuf]) -> Vec<Result<(), Error>> {
-        paths.iter().map(|path| self.sync(path)).collect()
+        in_shares(paths, self.calls_at_once(), |path| self.sync(path))
     }
 
     /// Tells a folder from any other that may come to have its path. `None` if none can.
@@ -144,27 +150,8 @@ impl Disk for SystemDisk {
             .map_err(Error::disk("sync", path))
     }
 
-    /// Syncs that are under way together share the device's flushes.
-    fn sync_each(&self, paths: &[PathBuf]) -> Vec<Result<(), Error>> {
-        let in_turn = |paths: &[PathBuf]| Vec::from_iter(paths.iter().map(|path| self.sync(path)));
-        let mut shares = paths.chunks(paths.len().div_ceil(SYNCS_AT_ONCE).max(1));
-        let own_share = shares.next().unwrap_or_default();
-        thread::scope(|scope| {
-            let start = |share| {
-                let builder = thread::Builder::new().name("tamsin-sync".to_owned());
-                (share, builder.spawn_scoped(scope, move || in_turn(share)))
-            };
-            let others = Vec::from_iter(shares.map(start));
-            let mut results = in_turn(own_share);
-            for (share, thread) in others {
-                results.extend(match thread {
-                    Ok(thread) => thread.join().expect("a sync does not panic"),
-                    // The system has no room for another thread.
-                    Err(_) => in_turn(share),
-                });
-            }
-            results
-        })
+    fn calls_at_once(&self) -> usize {
+        CALLS_AT_ONCE
     }
 
     fn drop_cache(&self, path: &Path) -> Result<(), Error> {
@@ -221,6 +208,33 @@ impl Disk for SystemDisk {
     }
 }
 
+/// What `call` gives for each item, in order. Up to so many `threads` share them, this one among them.
+pub(crate) fn in_shares<I: Sync, O: Send>(
+    items: &[I],
+    threads: usize,
+    call: impl Fn(&I) -> O + Sync,
+) -> Vec<O> {
+    let in_turn = |items: &[I]| Vec::from_iter(items.iter().map(&call));
+    let mut shares = items.chunks(items.len().div_ceil(threads.max(1)).max(1));
+    let own_share = shares.next().unwrap_or_default();
+    thread::scope(|scope| {
+        let start = |share| {
+            let builder = thread::Builder::new().name("tamsin-disk".to_owned());
+            (share, builder.spawn_scoped(scope, move || in_turn(share)))
+        };
+        let others = Vec::from_iter(shares.map(start));
+        let mut results = in_turn(own_share);
+        for (share, thread) in others {
+            results.extend(match thread {
+                Ok(thread) => thread.join().unwrap_or_else(|panic| resume_unwind(panic)),
+                // The system has no room for another thread.
+                Err(_) => in_turn(share),
+            });
+        }
+        results
+    })
+}
+
 fn open_to_write(path: &Path) -> io::Result<File> {
     OpenOptions::new()
         .write(true)
@@ -248,7 +262,7 @@ mod tests {
         let file = Path::new(env!("CARGO_MANIFEST_DIR")).join("Cargo.toml");
         // Nothing can be opened beneath a plain file.
         let impossible = file.join("beneath");
-        for count in [0, 1, 2, SYNCS_AT_ONCE, 3 * SYNCS_AT_ONCE + 1] {
+        for count in [0, 1, 2, CALLS_AT_ONCE, 3 * CALLS_AT_ONCE + 1] {
             let fails = Vec::from_iter((0..count).map(|number| number % 3 == 1));
             let path = |&fails: &bool| if fails { &impossible } else { &file }.clone();
             let results = SystemDisk.sync_each(&Vec::from_iter(fails.iter().map(path)));

@@ -1,5 +1,6 @@
 //! The store itself: reading, appending, purging and upkeep.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -9,11 +10,15 @@ use tamsin_protocol::holding::Corrections;
 use tamsin_protocol::{Holding, Pseudonym};
 
 use crate::chart::Chart;
+use crate::disk::in_shares;
 use crate::error::Error;
 use crate::folders::{Extent, Folders, SegmentId};
 use crate::frame::Frame;
 use crate::index::{Entry, Index};
 use crate::writer::Writer;
+
+/// Fewer reads from the system's cache than this take less time than starting a thread for them.
+const READS_PER_THREAD: usize = 32;
 
 /// A site's records. Any thread may read them, and one at a time writes.
 pub struct Store {
@@ -107,6 +112,22 @@ impl Store {
             index.damaged.insert(pseudonym);
             index.frameless.insert(pseudonym, entry.summary.holding);
         }
+    }
+
+    /// What [`Self::read`] gives for each of these patients who has an entry. Several threads share many.
+    pub fn read_each(
+        &self,
+        pseudonyms: &[Pseudonym],
+    ) -> BTreeMap<Pseudonym, Result<Option<Frame>, Error>> {
+        let index = self.index.read();
+        let held = Vec::from_iter(
+            pseudonyms
+                .iter()
+                .filter(|it| index.entries.contains_key(it)),
+        );
+        drop(index);
+        let threads = (held.len() / READS_PER_THREAD).min(self.folders.disk.calls_at_once());
+        BTreeMap::from_iter(in_shares(&held, threads, |&&it| (it, self.read(it))))
     }
 
     /// The present records of a range of patients, but for those set aside, in order of pseudonym.

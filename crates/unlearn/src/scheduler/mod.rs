@@ -439,10 +439,11 @@ impl Scheduler {
             .retain(|pseudonym| !unpurged.contains(pseudonym));
         self.purger.purge(&batch.pseudonyms);
         let mut were_set_aside = HashSet::new();
+        let mut frames = store.read_each(if wants_records { &new } else { &[] });
         let remove = |pseudonym| {
             // Records that cannot be read cannot be subtracted, and the shard is then trained
             // afresh.
-            let records = wants_records.then(|| store.read(pseudonym).ok().flatten());
+            let records = frames.remove(&pseudonym).and_then(Result::ok);
             let mut index = store.index.write();
             let (was_held, was_set_aside) = if unpurged.contains(&pseudonym) {
                 (true, !index.set_aside.insert(pseudonym))

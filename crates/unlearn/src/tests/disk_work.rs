@@ -1,8 +1,11 @@
 //! What an erasure costs a holder's disk, with the default learner and its large checkpoints.
 
+use std::collections::HashSet;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread::{self, ThreadId};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -19,6 +22,10 @@ use crate::{Report, Scheduler, Timestamp, TrainingPlan};
 struct WatchedDisk {
     disk: MemoryDisk,
     calls: Mutex<Vec<&'static str>>,
+    /// How many threads may share its calls, if more than one.
+    calls_at_once: usize,
+    /// The threads that have read any file.
+    readers: Mutex<HashSet<ThreadId>>,
 }
 
 impl WatchedDisk {
@@ -36,6 +43,7 @@ impl WatchedDisk {
 
 impl Disk for WatchedDisk {
     fn read(&self, path: &Path, offset: u64, length: usize) -> Result<Option<Vec<u8>>, Error> {
+        self.readers.lock().insert(thread::current().id());
         self.note("read", path).read(path, offset, length)
     }
     fn write(&self, path: &Path, offset: u64, bytes: &[u8]) -> Result<(), Error> {
@@ -43,6 +51,9 @@ impl Disk for WatchedDisk {
     }
     fn sync(&self, path: &Path) -> Result<(), Error> {
         self.note("sync", path).sync(path)
+    }
+    fn calls_at_once(&self) -> usize {
+        self.calls_at_once.max(1)
     }
     fn create_folder(&self, path: &Path) -> Result<(), Error> {
         self.disk.create_folder(path)
@@ -136,6 +147,13 @@ impl Holder {
         assert!(self.scheduler.is_idle());
     }
 
+    fn grown_to(mut self, people: Person) -> Self {
+        let patients = (20..people).map(|person| patient(person, 0));
+        self.scheduler.load(patients.collect()).unwrap();
+        self.settle();
+        self
+    }
+
     fn erase(&mut self, person: Person) {
         self.erase_all(person..person + 1);
     }
@@ -176,10 +194,7 @@ fn a_run_of_erasures_writes_one_checkpoint_once_it_has_ended() {
 #[test]
 fn a_storm_is_reported_before_the_room_that_it_has_freed_is_won_back() {
     let disk: Arc<WatchedDisk> = Arc::default();
-    let mut holder = Holder::open(&disk);
-    let patients = (20..600).map(|person| patient(person, 0));
-    holder.scheduler.load(patients.collect()).unwrap();
-    holder.settle();
+    let mut holder = Holder::open(&disk).grown_to(600);
     let segments = || disk.disk.paths("/data/records");
     let before = segments();
     holder.erase_all(0..400);
@@ -192,9 +207,7 @@ fn a_storm_is_reported_before_the_room_that_it_has_freed_is_won_back() {
 #[test]
 fn steady_erasures_do_not_put_compaction_off_for_good() {
     let disk: Arc<WatchedDisk> = Arc::default();
-    let mut holder = Holder::open(&disk);
-    let patients = (20..600).map(|person| patient(person, 0));
-    holder.scheduler.load(patients.collect()).unwrap();
+    let mut holder = Holder::open(&disk).grown_to(600);
     let before = disk.disk.paths("/data/records");
     holder.erase_all(0..400);
     for person in 400..405 {
@@ -202,4 +215,24 @@ fn steady_erasures_do_not_put_compaction_off_for_good() {
         holder.erase(person);
     }
     assert_ne!(disk.disk.paths("/data/records"), before);
+}
+
+#[test]
+fn several_threads_read_a_storms_records_and_just_those_are_subtracted() {
+    let disk = Arc::new(WatchedDisk {
+        calls_at_once: 4,
+        ..WatchedDisk::default()
+    });
+    let mut holder = Holder::open(&disk).grown_to(250);
+    let trained = |holder: &Holder| holder.scheduler.resources.rows_trained.load(Relaxed);
+    let rows = |holder: &Holder| holder.scheduler.resources.store.index.read().rows;
+    let before = (trained(&holder), rows(&holder));
+    disk.readers.lock().clear();
+    // It has never held the last fifty.
+    holder.erase_all(100..300);
+    assert_eq!(disk.readers.lock().len(), 4);
+    assert_eq!(trained(&holder) - before.0, before.1 - rows(&holder));
+    let twin = Holder::open(&Arc::default()).grown_to(100);
+    let digest = |holder: &Holder| holder.scheduler.chain(0)[0].digest;
+    assert_eq!(digest(&holder), digest(&twin));
 }
