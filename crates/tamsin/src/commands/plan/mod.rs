@@ -93,7 +93,7 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value_t = 16, value_parser = positive())]
     max_cores: u32,
     /// How many times faster your learner trains one shard if it is given that many cores. `mlp` can
-    /// use one for every 16 of its width, and a Python learner has `threads`
+    /// use one for every 64 of its width, and a Python learner has `threads`
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = positive())]
     cores_a_shard: u32,
     /// How many cores one machine trains on. For a learner that needs a GPU, read GPUs for
