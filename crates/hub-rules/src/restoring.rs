@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use itertools::Itertools;
 use tamsin_protocol::{
-    Account, Completion, CompletionDetail, Event, Pseudonym, Receipt, SiteId, Subject,
+    Account, Completion, CompletionDetail, Event, Pseudonym, Receipt, SealedCopies, Senders,
+    SiteId, Subject,
 };
 
 use super::entry_builder::{EntryBuilder, Outcome};
@@ -14,13 +16,34 @@ type Latest = BTreeMap<Pseudonym, Account>;
 impl EntryBuilder<'_> {
     /// No receipt costs quota: hubs issued them, and the ledger takes each only once.
     pub(super) fn restore(&mut self, site: SiteId, receipts: Vec<Receipt>) -> Outcome {
-        let (state, key) = (self.state, self.receipt_key);
+        let senders = Senders::of(self.state.governance().membership());
+        let redeem = |receipt| self.receipt_key.redeem(receipt, &senders);
+        self.restore_subjects(site, receipts.into_iter().filter_map(redeem).collect())
+    }
+
+    pub(super) fn restore_copies(&mut self, site: SiteId, copies: &[SealedCopies]) -> Outcome {
+        let senders = Senders::of(self.state.governance().membership());
+        let open = |sealed: &SealedCopies| {
+            Some((
+                sealed.name,
+                self.receipt_key.redeem_copies(sealed, &senders)?,
+            ))
+        };
+        let distinct = copies.iter().unique_by(|sealed| sealed.name);
+        let (names, subjects): (Vec<_>, Vec<_>) = distinct.filter_map(open).unzip();
+        if self.state.is_halted() {
+            self.taken_back = names;
+        }
+        self.restore_subjects(site, subjects.concat())
+    }
+
+    fn restore_subjects(&mut self, site: SiteId, subjects: Vec<Subject>) -> Outcome {
+        let state = self.state;
         let (mut accounts, mut links, mut completions) = (Vec::new(), Vec::new(), Vec::new());
         let (mut held, mut remarks, mut details) = (Vec::new(), Vec::new(), Vec::new());
         let (mut removed, mut holds) = (Vec::new(), state.fence_holds());
         let (mut starts, mut rows, mut ended) = (BTreeMap::new(), Vec::new(), Vec::new());
-        let redeem = |receipt| key.redeem(receipt, state.governance().membership());
-        for subject in receipts.into_iter().filter_map(redeem) {
+        for subject in subjects {
             match subject {
                 Subject::Request(request) => accounts.push(Account::of_request(request, None)),
                 Subject::Attributed(request, origin) => {

@@ -8,6 +8,7 @@
 //! A receipt outlives its history of the ledger, and the next history may give the sender's number
 //! to another hospital. So a receipt also names the sender by key, and is renumbered when redeemed.
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::encode;
@@ -65,6 +66,26 @@ impl Subject {
             Subject::Link(link) if link.holds() => Turn::Links,
             Subject::Link(_) | Subject::Remark(_) | Subject::Row(_) => Turn::Withdrawals,
             _ => Turn::Requests,
+        }
+    }
+
+    /// The erased identifier that it is about, if it is about one.
+    pub(crate) fn erased_mut(&mut self) -> Option<&mut Pseudonym> {
+        match self {
+            Self::Request(request)
+            | Self::Attributed(request, _)
+            | Self::Account(Account { request, .. }) => Some(&mut request.pseudonym),
+            Self::Completion(Completion { pseudonym, .. }) | Self::Held(pseudonym) => {
+                Some(pseudonym)
+            }
+            Self::Detail(
+                CompletionDetail::Purged { identifier, .. }
+                | CompletionDetail::Member { identifier, .. }
+                | CompletionDetail::StoredNothing { identifier, .. }
+                | CompletionDetail::OnlyEnrolled { identifier, .. },
+            ) => Some(identifier),
+            // Stored batches depend on this list, so a kind that exists must never move into it.
+            _ => None,
         }
     }
 
@@ -167,23 +188,38 @@ impl ReceiptKey {
         }
     }
 
-    /// The subject, if a hub accepted it, with the number that its sender has in `membership`.
-    pub fn redeem(&self, receipt: Receipt, membership: &Membership) -> Option<Subject> {
+    /// The subject, if a hub accepted it, with the number that its sender has among `senders`.
+    pub fn redeem(&self, receipt: Receipt, senders: &Senders) -> Option<Subject> {
         let genuine = self.issue(receipt.subject, Some(receipt.sender));
-        let mut subject = receipt.subject;
+        let subject = senders.renumber(receipt.subject, receipt.sender);
+        are_equal(genuine.tag, receipt.tag).then_some(subject)
+    }
+}
+
+/// The hospitals of one history, in the order of their [`KeyPrefix`]es.
+pub struct Senders(Vec<(KeyPrefix, SiteId)>);
+
+impl Senders {
+    /// All that have ever been in `membership`.
+    pub fn of(membership: &Membership) -> Self {
+        let all = membership.all();
+        let prefixed = all.filter_map(|(site, key)| Some((*key.as_bytes().first_chunk()?, site)));
+        Self(prefixed.sorted().collect())
+    }
+
+    /// Gives the sender of `subject`, whose key begins with `prefix`, the number that it has here.
+    pub(crate) fn renumber(&self, mut subject: Subject, prefix: KeyPrefix) -> Subject {
         if let Some(number) = subject.sender_mut() {
-            let senders = membership
-                .all()
-                .filter(|(_, key)| key.as_bytes().starts_with(&receipt.sender));
-            let senders: Vec<SiteId> = senders.map(|(site, _)| site).collect();
+            let from = &self.0[self.0.partition_point(|&(other, _)| other < prefix)..];
+            let senders = &from[..from.partition_point(|&(other, _)| other == prefix)];
             // Two keys can begin alike, by design if not by chance, and then nobody is guessed.
-            *number = match senders[..] {
-                [only] => only,
-                _ if senders.contains(number) => *number,
+            *number = match senders {
+                [(_, only)] => *only,
+                _ if senders.contains(&(prefix, *number)) => *number,
                 _ => SiteId::UNKNOWN,
             };
         }
-        are_equal(genuine.tag, receipt.tag).then_some(subject)
+        subject
     }
 }
 

@@ -60,8 +60,6 @@ use self::versions::Versions;
 
 /// How often a site asks for a lease, which is also how the hub knows that it lives.
 const ASK_MS: Millis = 200;
-/// How long after failing to save a page of copies a site asks for it again.
-const PAGE_RETRY_MS: Millis = 2_000;
 
 enum Link {
     Down,
@@ -103,7 +101,7 @@ impl Site {
             settings,
             saved: memory.head,
             memory,
-            next_page_at: Some(0),
+            fetched: Default::default(),
             holdings,
             unenrolling: Default::default(),
             losses_saved: true,
@@ -343,7 +341,7 @@ impl Site {
         if bookmark.is_some() {
             (core.memory.may_have_forgotten, core.memory.witnessed) = (false, core.memory.head);
         }
-        core.next_page_at = Some(bookmark.map_or(now + PAGE_RETRY_MS, |_| 0));
+        core.fetched.note_kept(now, bookmark.is_some());
     }
 
     /// Starts a client request, which ends with [`Output::Finish`] or [`Output::Save`].

@@ -1,20 +1,22 @@
 //! Sends the keepers the ledger's history in pages, and follows how much of it a quorum has saved.
 //!
-//! A site asks for its next page by saying that the last is on its disk. So a slow site has one page
-//! in flight at most, and a new leader goes on where the last one stopped. A site saves the ledger's
-//! head with each page. When only its head is wanted, as in a handover, it gets an empty page.
+//! A site says how far its disk has come, so a new leader goes on where the last one stopped, and a slow
+//! site has few pages in [flight](super::flight). A site saves the ledger's head with each page. When only its
+//! head is wanted, as in a handover or for a load, it gets an empty page.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use tamsin_protocol::{
-    Bookmark, Event, Hello, LogIndex, Millis, Page, Precautions, Reach, ReceiptKey, SiteId, ToSite,
+    Bookmark, Event, Hello, KnownPlaces, LogIndex, Millis, Page, Precautions, Reach, ReceiptKey,
+    SealedCopies, SiteId, ToSite,
 };
 use tamsin_state::{Guard, KEEPERS_MAX, State, is_quorum, lease_witnesses, quorum_of};
 
 use super::continuity::Continuity;
-use super::pages::{PageLength, Pages};
+use super::flight::Flight;
+use super::pages::{Load, Pages};
 use super::spares::{self, PROMPT_MS, SPARE_WAIT_MS};
 use crate::settings::GRACE_MS;
 
@@ -44,11 +46,7 @@ struct Saver {
     bookmark: Option<Bookmark>,
     /// Whether it has asked for any page in this session.
     takes_pages: bool,
-    /// Whether it waits for the page that follows its bookmark.
-    wants_page: bool,
-    /// The end of the page that it has yet to save, and since when it has had one to save.
-    unsaved: Option<(Bookmark, Millis)>,
-    page_length: PageLength,
+    flight: Flight,
     began_at: Millis,
     heard_at: Millis,
     /// Since when it has been a [spare](spares) with a long page to come.
@@ -64,13 +62,39 @@ struct Saver {
     has_dropped: bool,
 }
 
+impl From<Bookmark> for Mark {
+    fn from(Bookmark { head, reach }: Bookmark) -> Self {
+        let size = head.size;
+        Self { size, reach }
+    }
+}
+
 impl Saver {
     fn saved(&self) -> Mark {
-        let mark = |Bookmark { head, reach }| Mark {
-            size: head.size,
-            reach,
-        };
-        self.bookmark.map(mark).unwrap_or_default()
+        self.bookmark.map(Mark::from).unwrap_or_default()
+    }
+
+    /// How far it will have come once it has saved the pages that are under way.
+    fn sent(&self) -> Mark {
+        self.flight.end().map_or(self.saved(), Mark::from)
+    }
+
+    fn send(&mut self, state: &State, now: Millis, load: Load, replaces_all: bool) -> ToSite {
+        let (head, reach) = (state.head(), load.end);
+        let page = Box::new(Page {
+            after: self.flight.end().or(self.bookmark),
+            next: Bookmark { head, reach },
+            is_last: reach == state.reach(),
+            copies: load.copies,
+        });
+        let bytes = SealedCopies::bytes_of(&page.copies);
+        self.flight.note_sent(now, page.next, bytes);
+        self.needs_head = false;
+        ToSite::Page {
+            page,
+            replaces_all,
+            omissions: load.omissions,
+        }
     }
 }
 
@@ -145,15 +169,18 @@ impl Keeping {
     ) {
         if let Some(saver) = self.savers.get_mut(&site) {
             saver.bookmark = bookmark.filter(|bookmark| state.has_bookmark(bookmark));
-            if let Some((_, since)) = saver.unsaved.take_if(|(end, _)| Some(*end) == bookmark) {
-                saver.page_length.note_saved(since, now);
-            }
-            if saver.unsaved.is_some() {
+            if saver.flight.note_kept(now, bookmark) {
                 // It is not sound until it has saved a page, so it gets one even without news.
                 (saver.needs_head, saver.has_dropped) = (true, false);
-                saver.page_length = PageLength::default();
             }
-            (saver.takes_pages, saver.wants_page) = (true, true);
+            saver.takes_pages = true;
+        }
+    }
+
+    /// See [`ToHub::RoomForPages`](tamsin_protocol::ToHub::RoomForPages).
+    pub(crate) fn note_room(&mut self, site: SiteId, pages: u8, known: KnownPlaces) {
+        if let Some(saver) = self.savers.get_mut(&site) {
+            saver.flight.note_room(pages, known);
         }
     }
 
@@ -196,7 +223,7 @@ impl Keeping {
             let is_stuck = |(_, since)| now >= since + SAVING_MS;
             saver.takes_pages
                 && now < saver.heard_at + GRACE_MS
-                && !saver.unsaved.is_some_and(is_stuck)
+                && !saver.flight.unsaved().is_some_and(is_stuck)
         })
     }
 
@@ -394,7 +421,7 @@ impl Keeping {
             .savers
             .get(&site)
             .filter(|_| self.is_sound(now, site))?;
-        match saver.unsaved {
+        match saver.flight.unsaved() {
             Some((end, since)) => (now < since + PROMPT_MS).then_some(end.reach),
             None => Some(saver.saved().reach),
         }
@@ -429,25 +456,28 @@ impl Keeping {
         for (&site, saver) in &mut self.savers {
             // A handover may need the head of any site.
             let may_wait = |since| guards.former.is_none() && now < since + SPARE_WAIT_MS;
-            if !saver.wants_page || saver.spare_since.is_some_and(may_wait) {
+            let has_room = saver.takes_pages && saver.flight.has_room();
+            if !has_room || saver.spare_since.is_some_and(may_wait) {
                 continue;
             }
-            let saved = saver.saved();
+            let sent = saver.sent();
             let belongs = state.belongs(site);
             let content = if belongs && keepers.contains(&site) {
                 (saver.drops_at, saver.has_dropped) = (None, false);
-                let has_news = saved.reach != end || saved.size < guards.decided_at;
+                let has_news = sent.reach != end || sent.size < guards.decided_at;
                 let needs_head =
-                    saver.needs_head || saved.size < guards.decided_at.max(state.era_began_at());
+                    saver.needs_head || sent.size < guards.decided_at.max(state.era_began_at());
                 // A keeper that has lost copies gets those at once.
-                match is_era_unsaved && saved.reach.covers(saver.reach_at_hello) {
+                match is_era_unsaved && sent.reach.covers(saver.reach_at_hello) {
                     true => needs_head.then_some(Content::Head),
                     false => (has_news || saver.needs_head).then_some(Content::Copies),
                 }
+            } else if saver.flight.end().is_some() {
+                None
             } else if guards.former.is_some() {
                 // A hospital that was just removed may be needed for the former guard's quorum.
-                (saved.size < guards.named_at).then_some(Content::Head)
-            } else if state.lease_changed_at() > Some(saved.size)
+                (sent.size < guards.named_at).then_some(Content::Head)
+            } else if state.lease_changed_at() > Some(sent.size)
                 && state.may_count_two_members().contains(&site)
             {
                 Some(Content::Head)
@@ -470,29 +500,29 @@ impl Keeping {
             if content == Content::Relief {
                 (saver.bookmark, saver.has_dropped) = (None, true);
             }
-            let start = saver.saved().reach;
-            let (copies, reach) = match content {
-                Content::Copies => {
-                    self.pages
-                        .after(state, now, start, &mut saver.page_length, &mut may_seal)
-                }
-                Content::Head | Content::Relief => (Vec::new(), start),
-            };
-            if content == Content::Copies && reach == start && start != end {
-                continue;
+            let is_first = saver.flight.end().or(saver.bookmark).is_none();
+            if let Some(known) = saver.flight.known.as_mut().filter(|_| is_first) {
+                *known = KnownPlaces::default();
             }
-            let head = state.head();
-            let page = Box::new(Page {
-                after: saver.bookmark,
-                next: Bookmark { head, reach },
-                is_last: reach == end,
-                copies,
-            });
-            let since = saver.unsaved.map_or(now, |(_, since)| since);
-            saver.unsaved = Some((page.next, since));
-            (saver.wants_page, saver.needs_head) = (false, false);
-            let replaces_all = content == Content::Relief;
-            messages.push((site, ToSite::Page { page, replaces_all }));
+            let mut has_sent = false;
+            while content == Content::Copies && saver.flight.has_room() {
+                let wanted = (saver.sent().reach, saver.flight.page_bytes(now));
+                let load =
+                    (self.pages).after(state, wanted, &mut saver.flight.known, &mut may_seal);
+                if load.end == wanted.0 {
+                    break;
+                }
+                messages.push((site, saver.send(state, now, load, false)));
+                has_sent = true;
+            }
+            // A head does not wait until there is room for more copies. An idle site gets those in a moment.
+            let (sent, is_idle) = (saver.sent(), saver.flight.end().is_none());
+            let needs_head = sent.reach == end || (!is_idle && sent.size < guards.decided_at);
+            if !has_sent && (content != Content::Copies || needs_head) {
+                let load = Load::ending_at(sent.reach);
+                let page = saver.send(state, now, load, content == Content::Relief);
+                messages.push((site, page));
+            }
         }
         if may_seal {
             self.seal_ahead(state);
@@ -507,7 +537,7 @@ impl Keeping {
 
     fn seal_ahead(&mut self, state: &State) {
         for site in state.keepers() {
-            if let Some((end, _)) = self.savers.get(site).and_then(|saver| saver.unsaved)
+            if let Some((end, _)) = self.savers.get(site).and_then(|it| it.flight.unsaved())
                 && self.pages.seal_ahead(state, end.reach)
             {
                 return;

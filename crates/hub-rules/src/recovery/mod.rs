@@ -21,6 +21,7 @@ mod consent;
 mod continuity;
 mod earlier_persons;
 mod evidence;
+mod flight;
 mod held_back;
 mod keeping;
 mod left_out;

@@ -3,17 +3,15 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use tamsin_protocol::{CALL_PATIENTS_MAX, Millis, Reach, ReceiptKey, SealedCopies, Subject};
+use tamsin_protocol::{
+    CALL_PATIENTS_MAX, KnownPlaces, Omission, PlacedCopies, Reach, ReceiptKey, SealedCopies,
+    Subject,
+};
 use tamsin_state::State;
 use tamsin_tables::{PART_ROWS, THREADS_MAX, on_threads};
 
-/// A page takes no further stretch once it has this many bytes, unless its keeper is quick.
-const PAGE_BYTES: usize = 128 << 10;
-const QUICK_PAGE_BYTES_MAX: usize = 1 << 20;
-/// A quick keeper's pages are about as long as it can fetch and save in this time.
-const QUICK_PAGE_MS: Millis = 250;
-/// What a keeper has shown of its speed lasts from a storm's requests to its completions.
-const MEASURE_LASTS_MS: Millis = 3_000;
+use super::flight::QUICK_BYTES_MAX;
+
 /// Fewer changes than this take no time to seal, and may yet be joined by others.
 const SEALED_AHEAD_CHANGES_MIN: usize = 2_000;
 const SEALED_AHEAD_STRETCHES_MAX: usize = 8;
@@ -29,34 +27,29 @@ const SPAN_CHANGES_MIN: usize = 512;
 struct Stretch {
     start: Reach,
     end: Reach,
-    copies: Vec<SealedCopies>,
+    copies: Vec<PlacedCopies>,
 }
 
-/// How long one keeper's pages may be. Each costs a round trip, and a storm has dozens of stretches.
-#[derive(Default)]
-pub(super) struct PageLength {
-    last_bytes: usize,
-    quick_bytes: usize,
-    /// When that was measured.
-    measured_at: Millis,
-}
-
-impl PageLength {
-    /// The keeper has saved its last page, which was `sent_at`.
-    pub(super) fn note_saved(&mut self, sent_at: Millis, now: Millis) {
-        let took_ms = now.saturating_sub(sent_at).max(1);
-        let quick_bytes = self.last_bytes * QUICK_PAGE_MS as usize / took_ms as usize;
-        // A short page takes a round trip however wide the link is.
-        let is_telling = self.last_bytes >= PAGE_BYTES || took_ms > QUICK_PAGE_MS;
-        if is_telling || quick_bytes >= self.bytes(now) {
-            (self.quick_bytes, self.measured_at) = (quick_bytes, now);
-        }
+impl Stretch {
+    fn bytes(&self) -> usize {
+        SealedCopies::bytes_of(self.copies.iter().map(|batch| &batch.sealed))
     }
+}
 
-    fn bytes(&self, now: Millis) -> usize {
-        match now < self.measured_at + MEASURE_LASTS_MS {
-            true => self.quick_bytes.clamp(PAGE_BYTES, QUICK_PAGE_BYTES_MAX),
-            false => PAGE_BYTES,
+/// What one page carries.
+pub(super) struct Load {
+    pub(super) copies: Vec<SealedCopies>,
+    pub(super) omissions: Vec<Omission>,
+    pub(super) end: Reach,
+}
+
+impl Load {
+    pub(super) fn ending_at(end: Reach) -> Self {
+        let (copies, omissions) = Default::default();
+        Self {
+            copies,
+            omissions,
+            end,
         }
     }
 }
@@ -84,29 +77,35 @@ impl Pages {
         }
     }
 
-    /// The copies that follow `reach`, and where they end. Sealing long stretches holds the leader
-    /// up, so this seals only if `may_seal`, which it then clears.
+    /// About `bytes` of the copies that follow `start`, for a keeper that may have `known` sealed ids. Sealing
+    /// long stretches holds the leader up, so this seals only if `may_seal`, which it then clears.
     pub(super) fn after(
         &mut self,
         state: &State,
-        now: Millis,
-        mut reach: Reach,
-        length: &mut PageLength,
+        (start, bytes): (Reach, usize),
+        known: &mut Option<KnownPlaces>,
         may_seal: &mut bool,
-    ) -> (Vec<SealedCopies>, Reach) {
-        let mut copies = Vec::new();
-        while reach != state.reach() && SealedCopies::bytes_of(&copies) < length.bytes(now) {
-            if let Some(stretch) = self.sealed_after(reach) {
-                copies.extend_from_slice(&stretch.copies);
-                reach = stretch.end;
+    ) -> Load {
+        let (mut load, mut whole_bytes) = (Load::ending_at(start), 0);
+        while load.end != state.reach()
+            && SealedCopies::bytes_of(&load.copies) < bytes
+            && whole_bytes < QUICK_BYTES_MAX
+        {
+            if let Some(stretch) = self.sealed_after(load.end) {
+                for batch in &stretch.copies {
+                    let abridged = known.as_mut().map(|known| known.abridge(batch));
+                    let (copies, omission) = abridged.unzip();
+                    (load.copies).push(copies.unwrap_or_else(|| batch.sealed.clone()));
+                    load.omissions.extend(omission);
+                }
+                (load.end, whole_bytes) = (stretch.end, whole_bytes + stretch.bytes());
             } else if std::mem::take(may_seal) {
-                self.seal(state, reach);
+                self.seal(state, load.end);
             } else {
                 break;
             }
         }
-        length.last_bytes = SealedCopies::bytes_of(&copies);
-        (copies, reach)
+        load
     }
 
     /// Seals some of the page that will follow `reach`, while the page before it is on its way. Returns
@@ -116,14 +115,14 @@ impl Pages {
         // The bound keeps this from pushing the stretches that keepers still need out of the cache.
         for _ in 0..SEALED_AHEAD_STRETCHES_MAX {
             let changes_left = state.reach().changes().saturating_sub(reach.changes());
-            if bytes >= QUICK_PAGE_BYTES_MAX || changes_left < SEALED_AHEAD_CHANGES_MIN {
+            if bytes >= QUICK_BYTES_MAX || changes_left < SEALED_AHEAD_CHANGES_MIN {
                 break;
             }
             let Some(stretch) = self.sealed_after(reach) else {
                 self.seal(state, reach);
                 return true;
             };
-            bytes += SealedCopies::bytes_of(&stretch.copies);
+            bytes += stretch.bytes();
             reach = stretch.end;
         }
         false
@@ -150,7 +149,9 @@ impl Pages {
         let sealed = on_threads(&spans, left, |&(start, cut)| {
             let (subjects, end) = state.page_after(start, cut);
             let with_sender = |subject: Subject| (subject, subject.sender_key(membership));
-            let copies = key.seal(subjects.into_iter().map(with_sender));
+            let places = state.places_between(start, end);
+            let place_of = |pseudonym| places.get(&pseudonym).copied();
+            let copies = key.seal_placed(subjects.into_iter().map(with_sender), place_of);
             Stretch { start, end, copies }
         });
         for (stretch, cut) in sealed.into_iter().zip(cuts) {
@@ -168,29 +169,5 @@ impl Pages {
             }
         }
         self.span_changes = SPAN_CHANGES_MAX.min(2 * self.span_changes);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_keepers_speed_outlasts_quick_short_pages_for_a_while_but_no_slow_one() {
-        let after = |pages: &[(usize, Millis)], pause_ms: Millis| {
-            let (mut length, mut now) = (PageLength::default(), 0);
-            for &(bytes, took_ms) in pages {
-                length.last_bytes = bytes;
-                length.note_saved(now, now + took_ms);
-                now += took_ms;
-            }
-            length.bytes(now + pause_ms)
-        };
-        let (long, short) = ((400_000, 125), (100, 50));
-        assert_eq!(after(&[short], 0), PAGE_BYTES);
-        assert_eq!(after(&[long, short, short], 0), 800_000);
-        assert_eq!(after(&[long, short], MEASURE_LASTS_MS), PAGE_BYTES);
-        assert_eq!(after(&[long, (100, 300)], 0), PAGE_BYTES);
-        assert_eq!(after(&[long, (200_000, 200)], 0), 250_000);
     }
 }

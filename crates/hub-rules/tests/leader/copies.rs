@@ -30,12 +30,26 @@ pub fn replies(script: &mut Script, site: u16) -> Vec<Reply> {
 
 /// An empty ledger that `heard` have recovered without the other sites, from the copies of `keeper`.
 fn recovered(lost: &Script, keeper: u16, heard: &[u16]) -> Script {
+    recovered_with(lost, (keeper, lost.copies(keeper)), heard)
+}
+
+/// An empty ledger that all sites have recovered from these copies alone.
+pub fn recovered_from(lost: &Script, copies: Vec<SealedCopies>) -> Script {
+    let sites = Vec::from_iter(lost.hub.state().members().map(|(site, _)| site.0));
+    recovered_with(lost, (1, copies), &sites)
+}
+
+fn recovered_with(
+    lost: &Script,
+    (keeper, copies): (u16, Vec<SealedCopies>),
+    heard: &[u16],
+) -> Script {
     let sites = lost.hub.state().members().count() as u16;
     let mut script = Script::started(sites, &[], true);
     heard.iter().for_each(|&it| script.show(lost.memory(it)));
     script.pass(LEASE_MS + 500, &[]);
     heard.iter().for_each(|&it| script.show(lost.memory(it)));
-    script.call(keeper, Call::RestoreCopies(lost.copies(keeper)));
+    script.call(keeper, Call::RestoreCopies(copies));
     let away = Vec::from_iter((1..=sites).filter(|site| !heard.contains(site)));
     heard.iter().for_each(|&it| vouch(&mut script, it, &away));
     script.pass(LEASE_MS + 500, &[]);

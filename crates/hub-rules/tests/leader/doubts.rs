@@ -256,6 +256,7 @@ fn a_hub_that_saw_heartbeats_while_it_replayed_finishes_the_survey_of_the_last_l
         orders: Vec::new(),
         sites_ahead_ms: 0,
         stalled: Default::default(),
+        real: Default::default(),
         hub: hub(2, 3, 3, false),
         now: 0,
         said: Vec::new(),

@@ -4,6 +4,7 @@
 //! after a halt, and whenever it knows of a patient whom its roster in the ledger lacks. A crash at
 //! any step costs only time.
 
+mod fetching;
 mod history;
 mod restoring;
 
@@ -13,6 +14,7 @@ use tamsin_protocol::{
 };
 use tamsin_transparency::Roster;
 
+pub(super) use self::fetching::{Fetched, Fetching};
 pub(super) use self::history::{History, extends};
 pub(super) use self::restoring::Restoring;
 use super::core::Core;

@@ -1,11 +1,13 @@
 //! The ledger's requests, links and completions, a bounded stretch at a time.
 
+use std::collections::HashMap;
+
 use itertools::Itertools;
 use tamsin_protocol::{Bookmark, Pseudonym, Reach, Subject};
 
-use crate::State;
 use crate::across::erasures::reports::Reporter;
 use crate::persons::links::Change;
+use crate::{ErasureKey, State};
 
 /// A stretch has about this many subjects, which take about 200 kB once they are sealed. A request
 /// usually brings two.
@@ -64,6 +66,18 @@ impl State {
         };
         let cuts = std::iter::successors(Some(start), cut_after);
         cuts.skip(1).take(count).collect()
+    }
+
+    /// The place in the order of acceptance of each erasure that changed between `start` and `end`.
+    pub fn places_between(&self, start: Reach, end: Reach) -> HashMap<Pseudonym, u32> {
+        let [first, last] = [start, end].map(|it| it.requests - self.rosters_around(it.requests).0);
+        let changed = self.erasures.changed_after(first);
+        let completed = self.erasures.completed_after(start.completions);
+        let erased = (changed.take(last.saturating_sub(first)))
+            .chain(completed.take(end.completions - start.completions));
+        let mut places = HashMap::with_capacity(end.changes() - start.changes());
+        places.extend(erased.filter_map(|it| Some((it.pseudonym, it.index_in(&self.erasures)?))));
+        places
     }
 
     /// What changed after `reach`, as it stands now, and how far that goes: to `cut` at most, which must be
