@@ -63,16 +63,7 @@ impl EntryBuilder<'_> {
                 let opened = lists.iter().filter_map(|list| key.open_list(list));
                 self.restore(site, opened.flatten().collect())
             }
-            Call::RestoreCopies(copies) => {
-                let key = self.receipt_key;
-                let distinct = copies.iter().unique_by(|sealed| sealed.name);
-                let opened = distinct.filter_map(|sealed| Some((sealed.name, key.unseal(sealed)?)));
-                let (names, receipts): (Vec<_>, Vec<_>) = opened.unzip();
-                if self.state.is_halted() {
-                    self.taken_back = names;
-                }
-                self.restore(site, receipts.concat())
-            }
+            Call::RestoreCopies(copies) => self.restore_copies(site, &copies),
             Call::Enrol {
                 pseudonyms,
                 commitment,

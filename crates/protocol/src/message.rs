@@ -63,6 +63,9 @@ pub enum ToHub {
     Apply(Application),
     /// The site has its copies on disk up to here, and asks for the next [`ToSite::Page`].
     Kept(Option<Bookmark>),
+    /// Ahead of a session's first [`Self::Kept`]: how many unsaved pages the site has room for, and which
+    /// erasures' sealed ids it remembers. Until then it has room for one, and remembers nothing.
+    RoomForPages(u8, crate::KnownPlaces),
     /// These runs of the site will never answer a prediction again, so nothing need wait for their
     /// leases. If the sender's own run is among them, this is its last message.
     Ended(Vec<u64>),
@@ -132,7 +135,7 @@ impl ToHub {
                 true
             }
             Self::Unexplained(_) | Self::ExpectsStays(_) | Self::MemberReport(_) => true,
-            Self::Trail(_) => true,
+            Self::Trail(_) | Self::RoomForPages(..) => true,
             Self::Shelve { .. } | Self::Collect(_) | Self::Missed { .. } => true,
             Self::Holds(_) | Self::Received(_) | Self::Fetch(_) | Self::Pieces(_) => true,
             Self::Ping | Self::Ask { .. } | Self::Renew { .. } | Self::Keys(_) | Self::Call(..) => {
@@ -435,8 +438,12 @@ pub enum ToSite {
     /// The receipts for those requests of a [`Call::Erase`] that took no other identifier along.
     Stubs(CallId, Vec<crate::ListStub>),
     /// Answers [`ToHub::Kept`], once there is news. If the page `replaces_all`, the site is no keeper,
-    /// and drops the copies that it has.
-    Page { page: Box<Page>, replaces_all: bool },
+    /// and drops the copies that it has. Each batch of copies may have an omission to be filled in.
+    Page {
+        page: Box<Page>,
+        replaces_all: bool,
+        omissions: Vec<crate::Omission>,
+    },
     /// The ledger has the site's word that it has retrained: the [`Attestation`] with this root.
     Attested(Hash),
     /// Other hospitals' sender keys, as far as the next version needs new ones. A hospital that

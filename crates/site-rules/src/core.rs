@@ -49,8 +49,7 @@ pub(super) struct Core {
     pub(super) accepted: Option<Digest>,
     /// The head last handed to [`Output::Save`].
     pub(super) saved: Option<SignedHead>,
-    /// When the next page of copies may be asked for. Never, while one is being saved.
-    pub(super) next_page_at: Option<Millis>,
+    pub(super) fetched: crate::recovery::Fetched,
     pub(super) holdings: Holdings,
     pub(super) unenrolling: Unenrolling,
     /// Whether [`Memory::losses`] has every loss that `holdings` knows of.

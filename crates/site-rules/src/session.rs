@@ -14,7 +14,7 @@ use super::collecting::{Collected, Collecting};
 use super::core::Core;
 use super::holdings::CatchUp;
 use super::interface::{Disk, Output, Recalled, Trouble, Verdict};
-use super::recovery::{History, Restoring};
+use super::recovery::{Fetching, History, Restoring};
 use super::reports::StatedLoss;
 use super::reprieves::Reprieves;
 
@@ -44,8 +44,7 @@ pub(super) struct Session {
     removed: bool,
     halted: bool,
     restoring: Option<Restoring>,
-    /// Whether it has asked for a page of copies, and not got it yet.
-    awaits_page: bool,
+    fetching: Fetching,
     /// Why the hub withholds its lease, if it has said so. Requests are sent all the same.
     pub(super) lease_trouble: Option<Trouble>,
     /// Set once the hub has refused holdings that this session counts as confirmed, which only a
@@ -106,7 +105,7 @@ impl Session {
             removed,
             halted,
             restoring: None,
-            awaits_page: false,
+            fetching: Fetching::default(),
             lease_trouble: None,
             ends_at: None,
             enrolment: None,
@@ -237,17 +236,13 @@ impl Session {
                 }
             }
             ToSite::Stubs(call, stubs) => return core.save_stubs(call, &stubs),
-            ToSite::Page { .. } if !self.awaits_page => return Err(None),
-            ToSite::Page { page, replaces_all } => {
-                (self.awaits_page, core.next_page_at) = (false, None);
-                // The copies may be gone even if the page is never saved.
-                core.memory.bookmark.take_if(|_| replaces_all);
-                let head = self.history.head;
-                core.outputs.push(Output::Keep {
-                    head,
-                    page,
-                    replaces_all,
-                });
+            ToSite::Page {
+                page,
+                replaces_all,
+                omissions,
+            } => {
+                (self.fetching).receive(core, page, replaces_all, &omissions)?;
+                self.fetching.advance(core, now, self.history.head);
             }
             ToSite::Attested(root) => {
                 let pseudonyms = self.attesting.remove(&root).unwrap_or_default();
@@ -383,7 +378,7 @@ impl Session {
         if self.history.is_consistent() {
             self.answer_roster_snapshot(core);
             self.cosign(core);
-            self.ask_for_page(core, now);
+            self.fetching.advance(core, now, self.history.head);
         }
         Ok(core.caught_up)
     }
@@ -475,13 +470,6 @@ impl Session {
 
     fn head(&self) -> Head {
         self.history.head.head
-    }
-
-    fn ask_for_page(&mut self, core: &mut Core, now: Millis) {
-        if !self.awaits_page && core.next_page_at.is_some_and(|at| now >= at) {
-            self.awaits_page = true;
-            core.send(ToHub::Kept(core.memory.bookmark));
-        }
     }
 
     /// An operator has consented to a recovery. Returns whether this session can wait for the hub's

@@ -158,6 +158,10 @@ impl LeaderState {
                 }
                 true
             }
+            ToHub::RoomForPages(pages, known) => {
+                self.keeping.note_room(site, pages, known);
+                true
+            }
             ToHub::Kept(bookmark) => {
                 self.keeping.note(state, now, site, bookmark);
                 true

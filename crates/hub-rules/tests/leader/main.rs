@@ -71,6 +71,7 @@ mod slow_leaders;
 mod stopping;
 mod storms;
 mod strangers;
+mod streaming;
 mod takeover;
 mod taking_back;
 mod tangles;

@@ -156,6 +156,8 @@ pub struct Script {
     /// Sites save each page of copies as it comes, unless they are among the `stalled`.
     pub bookmarks: BTreeMap<u16, Bookmark>,
     pub stalled: BTreeSet<u16>,
+    /// These sites ask for their pages themselves.
+    pub real: BTreeSet<u16>,
     /// For each site, the last version that it will say it has received, when it next speaks.
     pub unanswered: BTreeMap<u16, LogIndex>,
     /// Every list that a site has sent, from which it fills in the stubs of its receipts.
@@ -200,6 +202,7 @@ impl Script {
             entries: entries.to_vec(),
             bookmarks: BTreeMap::new(),
             stalled: BTreeSet::new(),
+            real: BTreeSet::new(),
             unanswered: BTreeMap::new(),
             orders: Vec::new(),
         };
@@ -269,6 +272,7 @@ impl Script {
     /// Asks for the next page of copies, after a welcome or a page.
     fn keep(&mut self, site: u16, message: &ToSite) {
         match message {
+            _ if self.real.contains(&site) => return,
             ToSite::Welcome(welcome) if !welcome.halted => {}
             ToSite::Page { page, .. } if !self.stalled.contains(&site) => {
                 self.bookmarks.insert(site, page.next);
