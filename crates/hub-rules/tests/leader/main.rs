@@ -74,6 +74,7 @@ mod stopping;
 mod storm_rounds;
 mod storms;
 mod strangers;
+mod streaming;
 mod takeover;
 mod taking_back;
 mod tangles;
