@@ -199,3 +199,23 @@ def test_the_console_follows_a_long_list_without_looking_up_every_row(page: Page
     expect(summary).to_have_text("2 of 5,002 erased, 5,000 held by nobody")
     expect(page.locator("tbody tr").nth(1)).to_contain_text("Erased")
     assert 0 < max(map(len, looked_up)) <= 100
+
+
+def traced(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("TAMSIN_LOG", "warn,tamsin::timeline=trace")
+
+
+def long_messages(net: Federation, kind: str) -> int:
+    """How many messages of this kind and over 100 kB site-1 has sent."""
+    lines = (net.folder / "site-1.log").read_text().splitlines(keepends=True)
+    sent = (json.loads(line) for line in lines if f'"{kind}"' in line and line.endswith("\n"))
+    return sum(line.get("fields", line)["bytes"] > 100_000 for line in sent)
+
+
+def test_the_line_of_the_longest_list_is_deposited_in_one_write(
+    federation: Make, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    traced(monkeypatch)
+    net = federation(1).start()
+    send(net, [f"p{number}" for number in range(50_000)])
+    assert long_messages(net, "Call.Deposit") == long_messages(net, "Call.Erase") == 1

@@ -20,19 +20,18 @@ use tamsin_site::{Error, Site};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
+use crate::piece_sizes::PieceSizes;
 use crate::problem::Result;
 use crate::retrieval::Retrieval;
 use crate::tries::Tries;
 
 /// How long a deposit that goes beside a call holds that call up.
 const PATIENCE: Duration = Duration::from_secs(3);
-/// How long a reply that needs its deposit waits while the ledger takes no piece.
+/// How long a reply that needs its deposit waits while no piece is under way or taken.
 const STALL_PATIENCE: Duration = Duration::from_secs(10);
 /// How long a reply waits for the ledger to give it back.
 const FETCH_PATIENCE: Duration = Duration::from_secs(10);
 
-/// Pieces are large for as long as full ones are taken this quickly.
-const QUICK_PIECE: Duration = Duration::from_millis(1_500);
 /// A batch is cut again into large pieces only if it has so many small ones left.
 const RECUT_PIECES_MIN: usize = 4;
 
@@ -42,8 +41,7 @@ struct Standing {
     deposited: Deposited,
     /// The rest of a batch. Beginning it again after each refusal could spend the quota for ever.
     unsent: VecDeque<Deposit>,
-    /// How the next batch will be cut.
-    piece_size: PieceSize,
+    piece_sizes: PieceSizes,
     /// What the ledger lacks besides.
     undeposited: Undeposited,
     /// The deposits that the trail may lack, because the ledger could not read them.
@@ -64,6 +62,8 @@ pub struct Deposits {
     last_id: Arc<AtomicI64>,
     /// How many pieces the ledger has taken from this process.
     pieces: Arc<AtomicU64>,
+    /// Whether a piece is on its way. Its call has a deadline of its own.
+    is_sending: Arc<AtomicBool>,
     /// Whether the last try has left the ledger without some event, as for want of quota.
     is_refused: Arc<AtomicBool>,
 }
@@ -79,6 +79,7 @@ impl Deposits {
             tries: Arc::default(),
             last_id: Arc::default(),
             pieces: Arc::default(),
+            is_sending: Arc::default(),
             is_refused: Arc::default(),
         }
     }
@@ -189,7 +190,11 @@ impl Deposits {
         }
         let (mut depositing, mut pieces) = (std::pin::pin!(self.deposit()), None);
         let mut has_succeeded = false;
-        while pieces.replace(self.pieces.load(Ordering::SeqCst)) != pieces && !self.has(event) {
+        let mut is_getting_on = || {
+            pieces.replace(self.pieces.load(Ordering::SeqCst)) != pieces
+                || self.is_sending.load(Ordering::SeqCst)
+        };
+        while is_getting_on() && !self.has(event) {
             if timeout(STALL_PATIENCE, &mut depositing).await.is_ok() {
                 has_succeeded = !self.is_refused.load(Ordering::SeqCst);
                 break;
@@ -225,6 +230,7 @@ impl Deposits {
 
     async fn compare(&self, known: Option<Standing>) -> Result<Standing> {
         let deposited = self.deposited().await?;
+        let piece_sizes = known.as_ref().map(|known| known.piece_sizes);
         if let Some(known) = known.filter(|known| known.deposited == deposited) {
             return Ok(known);
         }
@@ -237,7 +243,7 @@ impl Deposits {
         Ok(Standing {
             deposited,
             unsent: VecDeque::new(),
-            piece_size: PieceSize::Small,
+            piece_sizes: piece_sizes.unwrap_or_default(),
             undeposited,
             damaged,
         })
@@ -254,56 +260,74 @@ impl Deposits {
     }
 
     async fn send(&self, standing: &mut Standing) -> Result<()> {
-        let (mut is_last, mut cut_small) = (false, None);
+        while !standing.unsent.is_empty() {
+            self.send_piece(standing).await?;
+        }
         loop {
-            while let Some(next) = standing.unsent.front().cloned() {
-                let after = standing.deposited;
-                let next = Deposit { after, ..next };
-                let (sent_at, bytes, is_mere_part) =
-                    (Instant::now(), next.piece.len(), next.is_mere_part());
-                standing.deposited = self.site.deposit(next).await?;
-                standing.unsent.pop_front();
-                self.pieces.fetch_add(1, Ordering::SeqCst);
-                if !is_mere_part {
-                    self.last_id
-                        .store(standing.deposited.prefix.last_id, Ordering::SeqCst);
-                }
-                if sent_at.elapsed() > QUICK_PIECE {
-                    standing.piece_size = PieceSize::Small;
-                } else if bytes >= PieceSize::Small.content_bytes() {
-                    standing.piece_size = PieceSize::Large;
-                }
-                // A storm's 202 waits for its batch, and each piece for a write. So if the first shows
-                // that the link is wide, beginning again is quicker than going on.
-                if let Some(batch) = cut_small.take()
-                    && standing.piece_size == PieceSize::Large
-                    && standing.unsent.len() >= RECUT_PIECES_MIN
-                {
-                    standing.unsent = self.cut(&batch, standing);
-                }
-            }
-            if is_last {
-                return Ok(());
-            }
             let (after, undeposited) = (standing.deposited, standing.undeposited.clone());
             let Some(batch) = self.office.next_batch(undeposited, after.prefix).await? else {
                 return Ok(());
             };
-            standing.unsent = self.cut(&batch, standing);
-            (standing.undeposited, is_last) = (batch.rest.clone(), batch.is_last);
-            cut_small = (standing.piece_size == PieceSize::Small).then_some(batch);
+            standing.undeposited = batch.rest.clone();
+            self.send_batch(&batch, standing).await?;
+            if batch.is_last {
+                return Ok(());
+            }
         }
+    }
+
+    /// After a failure, the rest of the batch is left as `unsent`.
+    async fn send_batch(&self, batch: &Batch, standing: &mut Standing) -> Result<()> {
+        let size = |standing: &Standing| standing.piece_sizes.for_batch(batch.has_requests);
+        let mut may_be_recut = size(standing) == PieceSize::Small;
+        standing.unsent = self.cut(batch, standing);
+        while let Some(bytes) = standing.unsent.front().map(|next| next.piece.len()) {
+            if let Err(refusal) = self.send_piece(standing).await {
+                if standing.piece_sizes.note_failure(bytes) {
+                    standing.unsent = self.cut(batch, standing);
+                }
+                return Err(refusal);
+            }
+            // Each piece waits for a write. So if the first shows that the link is wide, beginning again is
+            // quicker than going on.
+            if std::mem::take(&mut may_be_recut)
+                && size(standing) == PieceSize::Large
+                && standing.unsent.len() >= RECUT_PIECES_MIN
+            {
+                standing.unsent = self.cut(batch, standing);
+            }
+        }
+        Ok(())
+    }
+
+    /// Sends the first of the `unsent`.
+    async fn send_piece(&self, standing: &mut Standing) -> Result<()> {
+        let next = Deposit {
+            after: standing.deposited,
+            ..standing.unsent[0].clone()
+        };
+        let (sent_at, bytes, is_mere_part) =
+            (Instant::now(), next.piece.len(), next.is_mere_part());
+        self.is_sending.store(true, Ordering::SeqCst);
+        let outcome = self.site.deposit(next).await;
+        self.pieces
+            .fetch_add(outcome.is_ok().into(), Ordering::SeqCst);
+        self.is_sending.store(false, Ordering::SeqCst);
+        standing.deposited = outcome?;
+        standing.unsent.pop_front();
+        standing.piece_sizes.note_taken(bytes, sent_at.elapsed());
+        if !is_mere_part {
+            self.last_id
+                .store(standing.deposited.prefix.last_id, Ordering::SeqCst);
+        }
+        Ok(())
     }
 
     /// The deposits that give the ledger `batch`. Only the last adds to what those before have.
     fn cut(&self, batch: &Batch, standing: &Standing) -> VecDeque<Deposit> {
         let (secret, after) = (&self.site.config().secret, standing.deposited);
-        let pieces = seal_batch(
-            secret,
-            &batch.bytes,
-            batch.has_requests,
-            standing.piece_size,
-        );
+        let size = standing.piece_sizes.for_batch(batch.has_requests);
+        let pieces = seal_batch(secret, &batch.bytes, batch.has_requests, size);
         let mut deposits = VecDeque::from_iter(pieces.into_iter().map(|piece| Deposit {
             after,
             prefix: after.prefix,

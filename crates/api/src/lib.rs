@@ -26,6 +26,7 @@ mod own_hospital;
 mod pace;
 mod parquet_sandbox;
 mod period;
+mod piece_sizes;
 mod plausibility;
 mod pools;
 mod problem;

@@ -99,8 +99,8 @@ pub struct Deposit {
 }
 
 impl Deposit {
-    /// The most that a piece may take.
-    pub const BYTES_MAX: usize = 512 << 10;
+    /// The most that a piece may take. The line of the longest list fits in one, and so takes one write.
+    pub const BYTES_MAX: usize = 1 << 20;
 
     /// Begins each piece of a batch that has no request to erase. Hubs see the requests anyway.
     pub(crate) const WITHOUT_REQUESTS: [u8; 8] = *b"routine\0";

@@ -23,9 +23,9 @@ use super::versions::Versions;
 /// How long a client request waits for a quorum.
 pub(super) const DEADLINE_MS: Millis = 8_000;
 
-/// How much longer a page of the trail's deposits may take. One of 512 KiB needs that at 7 kbit/s, and
+/// How much longer a page of the trail's deposits may take. One of 1 MiB needs that at 7 kbit/s, and
 /// a site that gave up sooner would only ask for the same page again. No client waits this long for it.
-const DEPOSITS_WAIT_MS: Millis = 600_000;
+const DEPOSITS_WAIT_MS: Millis = 1_200_000;
 
 /// Client requests beyond this many are turned away.
 const REQUESTS_MAX: usize = 4_096;
@@ -343,6 +343,7 @@ impl Core {
         };
         let orders = match &request {
             ClientRequest::Erase(orders) => orders.len(),
+            ClientRequest::Deposit(deposit) => deposit.piece.len() / size_of::<Pseudonym>(),
             _ => 0,
         };
         self.requests.insert(

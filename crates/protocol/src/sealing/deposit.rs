@@ -35,7 +35,7 @@ impl PieceSize {
     /// How much of a batch one piece has at most.
     pub const fn content_bytes(self) -> usize {
         match self {
-            Self::Small => Deposit::BYTES_MAX / 4,
+            Self::Small => Deposit::BYTES_MAX / 8,
             Self::Large => Deposit::BYTES_MAX - 2 * PADDING_BYTES,
         }
     }
