@@ -1,35 +1,40 @@
-//! A Bloom filter of a fixed size, which spares most reads for the keys that a table lacks.
-
-use std::sync::atomic::{AtomicU64, Ordering};
+//! A Bloom filter, which spares nearly all reads for the keys that a file lacks.
 
 use xxhash_rust::xxh3::xxh3_64;
 
-/// It lets through one absent key in a hundred at 100,000 rows, and four in ten at a million.
-const WORDS: usize = 1 << 15;
+/// With 1.3 bytes for each row, it lets through two absent keys in a hundred.
+const ROWS_A_WORD: usize = 6;
 
-/// A table's clones share it, since a further key never makes an answer wrong.
-pub(crate) struct Filter(Box<[AtomicU64]>);
+pub(crate) struct Filter(Box<[u64]>);
 
-impl Default for Filter {
-    fn default() -> Self {
-        Self((0..WORDS).map(|_| AtomicU64::new(0)).collect())
+/// A key as every filter sees it.
+#[derive(Clone, Copy)]
+pub(crate) struct Probe(u64);
+
+impl Probe {
+    pub(crate) fn of(key: &[u8]) -> Self {
+        Self(xxh3_64(key))
+    }
+
+    fn bits(self) -> u64 {
+        (0..4).fold(0, |bits, field| bits | 1 << ((self.0 >> (6 * field)) % 64))
     }
 }
 
 impl Filter {
-    pub(crate) fn add(&self, key: &[u8]) {
-        let (word, bits) = self.place_of(key);
-        word.fetch_or(bits, Ordering::SeqCst);
+    pub(crate) fn for_rows(rows: usize) -> Self {
+        Self(vec![0; rows / ROWS_A_WORD + 1].into())
     }
 
-    pub(crate) fn may_have(&self, key: &[u8]) -> bool {
-        let (word, bits) = self.place_of(key);
-        word.load(Ordering::SeqCst) & bits == bits
+    pub(crate) fn add(&mut self, key: Probe) {
+        self.0[self.word_of(key)] |= key.bits();
     }
 
-    fn place_of(&self, key: &[u8]) -> (&AtomicU64, u64) {
-        let hash = xxh3_64(key);
-        let bits = (1 << (hash % 64)) | (1 << ((hash >> 6) % 64));
-        (&self.0[(hash >> 12) as usize % WORDS], bits)
+    pub(crate) fn may_have(&self, key: Probe) -> bool {
+        self.0[self.word_of(key)] & key.bits() == key.bits()
+    }
+
+    fn word_of(&self, Probe(hash): Probe) -> usize {
+        (((hash >> 32) * self.0.len() as u64) >> 32) as usize
     }
 }

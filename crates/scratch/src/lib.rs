@@ -4,6 +4,7 @@
 //! trail. So no backup, crash or upgrade can leave a wrong one behind, and none is ever synced.
 
 mod filter;
+mod merged;
 mod sorted_file;
 #[cfg(test)]
 mod tests;
@@ -12,9 +13,9 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use filter::Filter;
-use itertools::Itertools;
-use sorted_file::SortedFile;
+use filter::Probe;
+use merged::Merged;
+use sorted_file::{SortedFile, Writer};
 use tamsin_tables::{RawRow, Scratch, Shelf};
 
 /// The most that one write copies from earlier files, since the table's owner waits for it.
@@ -22,14 +23,11 @@ const MERGED_BYTES_MAX: u64 = 64 << 20;
 /// With less room than this, rows stay in memory. Purges and the audit trail need the disk more.
 const FREE_BYTES_MIN: u64 = 4 * MERGED_BYTES_MAX;
 
-type Rows<'a> = Box<dyn Iterator<Item = RawRow> + 'a>;
-
 /// A scratch space on the disk that has `folder`.
 pub fn in_folder(folder: &Path) -> Scratch {
     Scratch::new(Files {
         folder: folder.into(),
         files: Vec::new(),
-        filter: None,
     })
 }
 
@@ -38,8 +36,6 @@ struct Files {
     folder: Arc<Path>,
     /// Newest first.
     files: Vec<Arc<SortedFile>>,
-    /// Nothing until there is a file.
-    filter: Option<Arc<Filter>>,
 }
 
 impl Files {
@@ -63,38 +59,43 @@ impl Shelf for Files {
         if disk.f_bavail.saturating_mul(disk.f_frsize) < FREE_BYTES_MIN {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        let filter = self.filter.clone().unwrap_or_default();
         let (count, writes) = self.due_for_merging();
         let (replaced, kept) = self.files.split_at(count);
-        let rows = merged(
-            Box::new(rows.inspect(|(key, _)| filter.add(key))),
-            replaced,
-            &[],
-        );
-        let file = SortedFile::write(tempfile::tempfile_in(&self.folder)?, rows, writes)?;
+        let rows_max = rows.size_hint().0 + replaced.iter().map(|file| file.rows).sum::<usize>();
+        let mut writer = Writer::new(tempfile::tempfile_in(&self.folder)?, rows_max);
+        let mut older = Merged::starting_at(replaced, &[]);
+        for (key, value) in rows {
+            while let Some((old_key, old_value)) = older.first().filter(|row| *row.0 <= *key) {
+                if old_key != key {
+                    writer.add(old_key, old_value)?;
+                }
+                older.drop_first();
+            }
+            writer.add(&key, &value)?;
+        }
+        while let Some((key, value)) = older.first() {
+            writer.add(key, value)?;
+            older.drop_first();
+        }
         Ok(Arc::new(Self {
             folder: Arc::clone(&self.folder),
-            files: [&[Arc::new(file)], kept].concat(),
-            filter: Some(filter),
+            files: [&[Arc::new(writer.finish(writes)?)], kept].concat(),
         }))
     }
 
     fn get(&self, key: &[u8]) -> Option<Vec<u8>> {
-        self.filter.as_ref().filter(|filter| filter.may_have(key))?;
-        self.files.iter().find_map(|file| file.get(key))
+        let probe = Probe::of(key);
+        let mut files = self.files.iter().filter(|file| file.filter.may_have(probe));
+        files.find_map(|file| file.get(key))
     }
 
-    fn starting_at(&self, least: &[u8]) -> Rows<'_> {
-        merged(Box::new(std::iter::empty()), &self.files, least)
+    fn starting_at(&self, least: &[u8]) -> Box<dyn Iterator<Item = RawRow> + '_> {
+        let mut rows = Merged::starting_at(&self.files, least);
+        Box::new(std::iter::from_fn(move || {
+            let (key, value) = rows.first()?;
+            let row = (key.to_vec(), value.to_vec());
+            rows.drop_first();
+            Some(row)
+        }))
     }
-}
-
-/// The `newest` rows and those of `files` from `least` on, with only the newest row of each key.
-fn merged<'a>(newest: Rows<'a>, files: &'a [Arc<SortedFile>], least: &[u8]) -> Rows<'a> {
-    files.iter().fold(newest, |newer, file| {
-        let both = newer.merge_join_by(file.starting_at(least), |one: &RawRow, other: &RawRow| {
-            one.0.cmp(&other.0)
-        });
-        Box::new(both.map(|rows| rows.into_left()))
-    })
 }

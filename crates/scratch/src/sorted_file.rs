@@ -1,7 +1,7 @@
 //! One file of ordered rows, which is written once.
 //!
 //! It is a tree of blocks. The lowest have the rows. Each higher one has a row for each block below it,
-//! with that block's last key, place and checksum. So only the root's checksum need stay in memory.
+//! with that block's last key, place and checksum. So only the root's checksum and a filter stay in memory.
 //!
 //! ```text
 //! block = key value key value ...   where each of those ends:u32 ...   rows:u32
@@ -9,12 +9,14 @@
 
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use serde::{Deserialize, Serialize};
-use tamsin_tables::RawRow;
 use xxhash_rust::xxh3::xxh3_64;
+
+use crate::filter::{Filter, Probe};
 
 const BLOCK_BYTES: usize = 2 << 10;
 const BUFFER_BYTES: usize = 64 << 10;
@@ -27,6 +29,8 @@ pub(crate) struct SortedFile {
     last_read: Mutex<Vec<Option<(u64, Block)>>>,
     /// How many of its table's writes it has the rows of.
     pub(crate) writes: u64,
+    pub(crate) rows: usize,
+    pub(crate) filter: Filter,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -37,33 +41,6 @@ struct Place {
 }
 
 impl SortedFile {
-    pub(crate) fn write(
-        file: File,
-        rows: impl Iterator<Item = RawRow>,
-        writes: u64,
-    ) -> io::Result<Self> {
-        let mut writer = Writer {
-            file: BufWriter::with_capacity(BUFFER_BYTES, file),
-            offset: 0,
-            levels: vec![OpenBlock::default()],
-        };
-        for (key, value) in rows {
-            writer.push(0, key, &value)?;
-        }
-        let mut level = 0;
-        while level + 1 < writer.levels.len() {
-            writer.pass_up(level)?;
-            level += 1;
-        }
-        let (_, root) = writer.end_block(level)?;
-        Ok(Self {
-            file: writer.file.into_inner()?,
-            root,
-            last_read: Mutex::new(vec![None; level + 1]),
-            writes,
-        })
-    }
-
     pub(crate) fn bytes(&self) -> u64 {
         self.root.offset + self.root.bytes as u64
     }
@@ -73,13 +50,15 @@ impl SortedFile {
         (block.key(row) == key).then(|| block.value(row).to_vec())
     }
 
-    pub(crate) fn starting_at(&self, least: &[u8]) -> impl Iterator<Item = RawRow> + use<'_> {
-        let following = |(block, row): &(Block, usize)| match row + 1 < block.rows() {
-            true => Some((block.clone(), row + 1)),
-            false => self.seek(&[block.key(*row), &[0]].concat()),
-        };
-        let places = std::iter::successors(self.seek(least), following);
-        places.map(|(block, row)| (block.key(row).to_vec(), block.value(row).to_vec()))
+    /// Nothing if it has no row from `least` on.
+    pub(crate) fn cursor_at(&self, least: &[u8]) -> Option<Cursor<'_>> {
+        let (block, row) = self.seek(least)?;
+        Some(Cursor {
+            file: self,
+            key: block.field(2 * row),
+            block,
+            row,
+        })
     }
 
     /// The first row from `least` on.
@@ -114,6 +93,34 @@ impl SortedFile {
     }
 }
 
+/// One row of a file.
+pub(crate) struct Cursor<'a> {
+    file: &'a SortedFile,
+    block: Block,
+    row: usize,
+    /// Where in the block its key lies.
+    key: Range<usize>,
+}
+
+impl Cursor<'_> {
+    pub(crate) fn key(&self) -> &[u8] {
+        &self.block.0[self.key.clone()]
+    }
+
+    pub(crate) fn value(&self) -> &[u8] {
+        self.block.value(self.row)
+    }
+
+    pub(crate) fn next(mut self) -> Option<Self> {
+        self.row += 1;
+        if self.row == self.block.rows() {
+            return self.file.cursor_at(&[self.key(), &[0]].concat());
+        }
+        self.key = self.block.field(2 * self.row);
+        Some(self)
+    }
+}
+
 #[derive(Clone)]
 struct Block(Arc<Vec<u8>>);
 
@@ -129,22 +136,22 @@ impl Block {
     }
 
     /// Keys and values are counted together.
-    fn field(&self, field: usize) -> &[u8] {
+    fn field(&self, field: usize) -> Range<usize> {
         let place = 2 * self.rows() - field;
         let start = if field == 0 {
             0
         } else {
             self.number(place + 1)
         };
-        &self.0[start..self.number(place)]
+        start..self.number(place)
     }
 
     fn key(&self, row: usize) -> &[u8] {
-        self.field(2 * row)
+        &self.0[self.field(2 * row)]
     }
 
     fn value(&self, row: usize) -> &[u8] {
-        self.field(2 * row + 1)
+        &self.0[self.field(2 * row + 1)]
     }
 
     fn first_from(&self, least: &[u8]) -> Option<usize> {
@@ -164,53 +171,89 @@ impl Block {
 struct OpenBlock {
     bytes: Vec<u8>,
     ends: Vec<u32>,
-    last_key: Vec<u8>,
+    last_key: Range<usize>,
 }
 
-struct Writer {
+/// Takes the rows of a new file, in order.
+pub(crate) struct Writer {
     file: BufWriter<File>,
     offset: u64,
     /// From the lowest up.
     levels: Vec<OpenBlock>,
+    rows: usize,
+    filter: Filter,
 }
 
 impl Writer {
-    fn push(&mut self, level: usize, key: Vec<u8>, value: &[u8]) -> io::Result<()> {
+    /// More rows than `rows_max` only make the filter let more keys through.
+    pub(crate) fn new(file: File, rows_max: usize) -> Self {
+        Self {
+            file: BufWriter::with_capacity(BUFFER_BYTES, file),
+            offset: 0,
+            levels: vec![OpenBlock::default()],
+            rows: 0,
+            filter: Filter::for_rows(rows_max),
+        }
+    }
+
+    pub(crate) fn add(&mut self, key: &[u8], value: &[u8]) -> io::Result<()> {
+        self.rows += 1;
+        self.filter.add(Probe::of(key));
+        self.push(0, key, value)
+    }
+
+    pub(crate) fn finish(mut self, writes: u64) -> io::Result<SortedFile> {
+        let mut level = 0;
+        while level + 1 < self.levels.len() {
+            self.pass_up(level)?;
+            level += 1;
+        }
+        let (_, root) = self.end_block(level)?;
+        Ok(SortedFile {
+            file: self.file.into_inner()?,
+            root,
+            last_read: Mutex::new(vec![None; level + 1]),
+            writes,
+            rows: self.rows,
+            filter: self.filter,
+        })
+    }
+
+    fn push(&mut self, level: usize, key: &[u8], value: &[u8]) -> io::Result<()> {
         if level == self.levels.len() {
             self.levels.push(OpenBlock::default());
         } else if self.levels[level].bytes.len() >= BLOCK_BYTES {
             self.pass_up(level)?;
         }
         let block = &mut self.levels[level];
-        for field in [&key, value] {
+        block.last_key = block.bytes.len()..block.bytes.len() + key.len();
+        for field in [key, value] {
             block.bytes.extend_from_slice(field);
             block.ends.push(block.bytes.len() as u32);
         }
-        block.last_key = key;
         Ok(())
     }
 
     fn pass_up(&mut self, level: usize) -> io::Result<()> {
         let (last_key, place) = self.end_block(level)?;
         let place = postcard::to_stdvec(&place).map_err(io::Error::other)?;
-        self.push(level + 1, last_key, &place)
+        self.push(level + 1, &last_key, &place)
     }
 
     fn end_block(&mut self, level: usize) -> io::Result<(Vec<u8>, Place)> {
-        let OpenBlock {
-            mut bytes,
-            mut ends,
-            last_key,
-        } = std::mem::take(&mut self.levels[level]);
+        let block = &mut self.levels[level];
+        let last_key = block.bytes[std::mem::take(&mut block.last_key)].to_vec();
+        let OpenBlock { bytes, ends, .. } = block;
         ends.push(ends.len() as u32 / 2);
-        bytes.extend(ends.into_iter().flat_map(u32::to_le_bytes));
-        self.file.write_all(&bytes)?;
+        bytes.extend(ends.drain(..).flat_map(u32::to_le_bytes));
+        self.file.write_all(bytes)?;
         let place = Place {
             offset: self.offset,
             bytes: bytes.len(),
-            checksum: xxh3_64(&bytes),
+            checksum: xxh3_64(bytes),
         };
         self.offset += bytes.len() as u64;
+        bytes.clear();
         Ok((last_key, place))
     }
 }

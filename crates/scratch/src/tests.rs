@@ -7,8 +7,9 @@ use std::path::Path;
 use tamsin_tables::Map;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::filter::Probe;
 use crate::in_folder;
-use crate::sorted_file::SortedFile;
+use crate::sorted_file::Writer;
 
 fn compare_with_memory(folder: &Path) {
     const KEYS: u64 = 30_000;
@@ -50,11 +51,23 @@ fn rows_that_the_disk_refuses_stay_in_memory() {
 }
 
 #[test]
+fn a_file_of_a_million_rows_is_seldom_read_for_a_key_that_it_lacks() {
+    const ROWS: u32 = 1_000_000;
+    let mut writer = Writer::new(tempfile::tempfile().unwrap(), ROWS as usize);
+    (0..ROWS).for_each(|row| writer.add(&row.to_be_bytes(), &[]).unwrap());
+    let filter = writer.finish(1).unwrap().filter;
+    let passes = |row: &u32| filter.may_have(Probe::of(&row.to_be_bytes()));
+    assert!((0..ROWS).all(|row| passes(&row)));
+    assert!((ROWS..ROWS + 50_000).filter(passes).count() < 1_500);
+}
+
+#[test]
 #[should_panic(expected = "does not match its checksum")]
 fn a_damaged_row_does_not_pass_for_an_absent_one() {
     let file = tempfile::tempfile().unwrap();
-    let rows = [(b"erased".to_vec(), Vec::new())].into_iter();
-    let sorted = SortedFile::write(file.try_clone().unwrap(), rows, 1).unwrap();
+    let mut writer = Writer::new(file.try_clone().unwrap(), 1);
+    writer.add(b"erased", &[]).unwrap();
+    let sorted = writer.finish(1).unwrap();
     file.write_all_at(b"E", 0).unwrap();
     sorted.get(b"erased");
 }
