@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 
 use itertools::Itertools;
 use tamsin_client::shapes::{IDS_MAX, Request, Timestamp};
-use tamsin_office::{Patients, in_file_order};
+use tamsin_office::Patients;
 use tamsin_protocol::{
     Asker, ErasureOrder, ErasureStatus, LogIndex, Occasion, Pseudonym, Tag, WaitingLink,
 };
@@ -70,27 +70,26 @@ pub struct Occasions {
 }
 
 impl Occasions {
-    /// Finds those of `ids` that this site had acknowledged `before` under this case, or to this sender if there is none.
+    /// Finds the ids of those `earlier` requests that this site had acknowledged `before` under this case, or to
+    /// this sender if there is none.
     pub fn of(
         app: &App,
         who: &str,
         reference: Option<&str>,
-        ids: &[Pseudonym],
+        earlier: Vec<(Request, Vec<Pseudonym>)>,
         before: Timestamp,
     ) -> Self {
-        let is_same = |earlier: &Request| {
+        let is_same = |(earlier, _): &(Request, _)| {
             let is_same_case = match reference {
                 Some(_) => earlier.reference.as_deref() == reference,
                 None => earlier.requested_by == who,
             };
             is_same_case && earlier.requested_at < before && !app.office.was_unconfirmed(earlier)
         };
-        let ids = in_file_order(ids.iter().copied());
+        let same = earlier.into_iter().filter(is_same);
         Self {
             case: reference.map(|text| app.site.tag_of(&format!("case {text}"))),
-            repeated: ids
-                .filter(|&id| app.office.requests(id).iter().any(is_same))
-                .collect(),
+            repeated: same.flat_map(|(_, ids)| ids).collect(),
         }
     }
 
@@ -213,12 +212,7 @@ impl<'a> Attempt<'a> {
         }
     }
 
-    /// Whether the sender has asked for any of these `patients` under another case.
-    pub fn has_other_cases(&self, patients: &[Pseudonym]) -> bool {
-        !self.other_cases(patients.iter().copied()).is_empty()
-    }
-
-    /// If so, call this before the request is sent.
+    /// Call this before the request is sent, if the sender has [other cases](other_cases) for its patients.
     pub async fn note_head(&mut self) -> Result<(), tamsin_site::Error> {
         let head = self.app.site.with_rules(|rules| rules.head()).await?;
         self.seen = head.map(|signed| signed.head.size);
@@ -233,18 +227,25 @@ impl<'a> Attempt<'a> {
         let new = statuses
             .iter()
             .filter(|status| status.asker.taken_in > seen);
-        for reference in self.other_cases(new.map(|status| status.pseudonym)) {
+        let requests = (self.app.office).requests_among(new.map(|status| status.pseudonym));
+        for reference in other_cases(self.who, self.reference.as_deref(), &requests) {
             self.app.office.note_unconfirmed(self.who, reference);
         }
         // The request is durable whatever the disk does now, and the site's status reports a broken one.
         _ = self.app.office.sync().await;
     }
+}
 
-    fn other_cases(&self, patients: impl Iterator<Item = Pseudonym>) -> BTreeSet<Option<String>> {
-        let mut cases = self.app.office.cases_of(self.who, patients);
-        cases.remove(&self.reference);
-        cases
-    }
+/// The further references under which `who` has made any of these `requests`.
+pub fn other_cases(
+    who: &str,
+    reference: Option<&str>,
+    requests: &[(Request, Vec<Pseudonym>)],
+) -> BTreeSet<Option<String>> {
+    let requests = requests.iter().map(|(request, _)| request);
+    let others =
+        requests.filter(|it| it.requested_by == who && it.reference.as_deref() != reference);
+    others.map(|request| request.reference.clone()).collect()
 }
 
 impl Drop for Attempt<'_> {

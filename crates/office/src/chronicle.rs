@@ -11,13 +11,13 @@ use tamsin_client::shapes::{Action, Event, Timestamp};
 use tamsin_protocol::trail::{TrailItem, TrailMark};
 use tamsin_protocol::{Pseudonym, SiteId, Tag};
 use tamsin_site_rules::OpenedTrail;
-use tamsin_tables::{Map, Scratch, Set};
+use tamsin_tables::{Scratch, Set};
 use tokio::sync::watch;
 
 use crate::replicas::{Urgency, is_original};
-use crate::taken::{KEPT_SMALL_ROWS, Name, map_by_id, name_of};
+use crate::taken::map_by_id;
 use crate::writer::Task;
-use crate::{Office, Patients, lock};
+use crate::{Office, lock};
 
 #[derive(Default)]
 pub(crate) struct Chronicle {
@@ -27,9 +27,6 @@ pub(crate) struct Chronicle {
     taken: Set<Pseudonym>,
     /// Those of `taken` whose line names nobody, because the request's own line was lost.
     unattributed: Set<Pseudonym>,
-    /// What was asked for under each case reference, in lower case, with its place among all these.
-    cases: Map<(Name, Pseudonym), u64>,
-    asked_in_cases: u64,
     gaps: Vec<Event>,
     /// The ids for which a gap says that the ledger had counted events which the trail then lacked.
     counted_in_gaps: Vec<RangeInclusive<i64>>,
@@ -57,16 +54,8 @@ impl Chronicle {
             taken: Set::on(scratch),
             unattributed: Set::on(scratch),
             ids_at_start: Set::on(scratch),
-            cases: Map::on(scratch, KEPT_SMALL_ROWS),
             ..Self::default()
         }
-    }
-
-    fn case(&self, reference: &str) -> Vec<Pseudonym> {
-        let least = (case_name(reference), Pseudonym::default());
-        let mut asked = Vec::from_iter(self.cases.group(least, |(case, _)| case));
-        asked.sort_unstable_by_key(|&(_, place)| place);
-        asked.into_iter().map(|((_, id), _)| id).collect()
     }
 
     /// When the runs began that can only have repeated a request of this time, because its own line may be lost.
@@ -120,37 +109,17 @@ impl Chronicle {
             let last = (event.witnessed).map_or(event.at.0 as i64 * 1000, |mark| mark.last_id);
             self.counted_in_gaps.push(since.0 as i64 * 1000..=last);
         }
-        match (event.action, &event.reference) {
-            (Action::PatientsErased, _) => self.patients.extend(&event.pseudonyms),
-            (
-                Action::LinkedIdentifiersErased
-                | Action::RequestRecovered
-                | Action::ErasuresRestored,
-                _,
-            ) => {
+        match event.action {
+            Action::PatientsErased => self.patients.extend(&event.pseudonyms),
+            Action::LinkedIdentifiersErased
+            | Action::RequestRecovered
+            | Action::ErasuresRestored => {
                 self.taken.extend(&event.pseudonyms);
                 if event.who.is_none() {
                     self.unattributed.extend(&event.pseudonyms);
                 }
             }
-            (Action::ErasureRequested | Action::DraftApproved, Some(reference)) => {
-                let case = case_name(reference);
-                let patients = Patients::of(event);
-                let named = match is_approval_of_links(event) {
-                    true => patients.all(),
-                    false => patients.asked(),
-                };
-                let mut asked = Vec::from_iter(named.iter().copied().zip(self.asked_in_cases..));
-                self.asked_in_cases += asked.len() as u64;
-                // The scratch files are in this order.
-                asked.sort_unstable();
-                for (id, place) in asked {
-                    if self.cases.find((case, id)).is_none() {
-                        self.cases.insert((case, id), place);
-                    }
-                }
-            }
-            (Action::Gap | Action::Unwitnessed, _) => self.gaps.push(Event {
+            Action::Gap | Action::Unwitnessed => self.gaps.push(Event {
                 witnessed: None,
                 is_logged: false,
                 ..event.clone()
@@ -195,16 +164,6 @@ impl Chronicle {
             ..Event::anonymous(Action::Gap).detail(&detail)
         })
     }
-}
-
-/// Nobody has named any identifier of a link's draft, and its approver has decided about each alike.
-fn is_approval_of_links(event: &Event) -> bool {
-    let mut draft = event.draft.iter();
-    event.action == Action::DraftApproved && draft.any(|id| id.starts_with("link-"))
-}
-
-fn case_name(reference: &str) -> Name {
-    name_of(reference.to_lowercase().as_bytes())
 }
 
 /// The ledger has lost its word on how long the trail was, so any event after the last that it has still
@@ -283,11 +242,6 @@ impl Office {
             gap.action == Action::Gap && gap.since <= Some(accepted) && accepted <= gap.at
         };
         chronicle.unattributed.contains(&id) || chronicle.gaps.iter().any(is_in_gap)
-    }
-
-    /// What this site was asked to erase under a case reference, whatever its capitals.
-    pub fn case(&self, reference: &str) -> Vec<Pseudonym> {
-        lock(&self.chronicle).case(reference)
     }
 
     /// The lines that the trail lacks for the ledger's `items`. They must be noted before the next call.
@@ -402,18 +356,6 @@ mod tests {
             is_stale,
         };
         chronicle.find_gap(mark).map(|event| event.action)
-    }
-
-    #[test]
-    fn a_case_has_each_patient_once_however_often_its_list_is_sent() {
-        let mut chronicle = Chronicle::default();
-        let request = Event {
-            reference: Some("nightly".into()),
-            ..Event::new(Action::ErasureRequested, "job").about(vec![Pseudonym([1; 16])])
-        };
-        chronicle.apply(&request);
-        chronicle.apply(&request);
-        assert_eq!(chronicle.case("nightly").len(), 1);
     }
 
     #[test]

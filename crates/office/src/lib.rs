@@ -36,7 +36,7 @@ mod unlogged;
 mod write_ahead_log;
 mod writer;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
@@ -331,20 +331,6 @@ impl Office {
     /// The requests that this site took for an erasure, oldest first.
     pub fn requests(&self, id: Pseudonym) -> Vec<Request> {
         lock(&self.register).requests(id).collect()
-    }
-
-    /// The references under which `who` has asked for any of these erasures.
-    pub fn cases_of(
-        &self,
-        who: &str,
-        ids: impl Iterator<Item = Pseudonym>,
-    ) -> BTreeSet<Option<String>> {
-        let ids = in_file_order(ids);
-        let taken = &lock(&self.register).taken;
-        let numbers = BTreeSet::from_iter(ids.flat_map(|id| taken.numbers_of(id)));
-        let requests = numbers.into_iter().map(|number| taken.request(number));
-        let own = requests.filter(|request| request.requested_by == who);
-        own.map(|request| request.reference).collect()
     }
 
     /// Notes that `who` got no 202 for a request. Retries add no further event.

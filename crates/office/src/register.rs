@@ -137,7 +137,7 @@ impl Register {
         match (event.action, list) {
             (Action::ErasureRequested, _) => {
                 self.count_against(who, event.at, &event.pseudonyms);
-                let number = self.taken.add(request(), &Patients::of(event));
+                let number = take(&mut self.taken, request(), event);
                 self.sent_lists.add(who, event, Some(number));
             }
             (Action::RequestUnconfirmed, _) => {
@@ -168,7 +168,7 @@ impl Register {
                     requested_at: event.at,
                     ..list.request.clone()
                 };
-                list.approval = Some(self.taken.add(request, &list.patients));
+                list.approval = Some(take(&mut self.taken, request, event));
                 (self.sent_lists).add(&list.request.requested_by, event, list.approval);
             }
             (Action::DraftApproved, None) => self.approve_links(event, request()),
@@ -225,7 +225,7 @@ impl Register {
             self.uncounted.extend(self.new_among(&event.pseudonyms));
         }
         // Nobody has named any of its identifiers, and the approver has decided about each alike.
-        let number = self.taken.add(request, &Patients::of(event));
+        let number = take(&mut self.taken, request, event);
         self.taken.name_all(number);
         if let Some(id) = &event.draft
             && self.approval_of_links(id).is_none()
@@ -333,6 +333,21 @@ impl Register {
         lately.push_back((now, new.len() as u64));
         while (lately.pop_front_if(|(at, _)| !is_within(approval, *at, now))).is_some() {}
     }
+}
+
+/// Adds the `request` that `event` has made.
+fn take(taken: &mut Taken, request: Request, event: &Event) -> Number {
+    let patients = Patients::of(event);
+    let number = taken.add(request, &patients);
+    if let Some(reference) = &event.reference {
+        // Nobody has named any identifier of a link's draft, and its approver has decided about each alike.
+        let named = match event.draft.iter().any(|id| id.starts_with("link-")) {
+            true if event.action == Action::DraftApproved => patients.all(),
+            _ => patients.asked(),
+        };
+        taken.add_to_case(reference, number, named.len());
+    }
+    number
 }
 
 fn is_within(approval: Approval, then: Timestamp, now: Timestamp) -> bool {

@@ -1,18 +1,21 @@
 //! Every request that the site has taken, and whom each concerns. Only the latest are in memory.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tamsin_client::shapes::{Request, Timestamp};
 use tamsin_protocol::Pseudonym;
 use tamsin_tables::{Map, Scratch};
 
-use crate::Patients;
+use crate::{Office, Patients, lock};
 
 /// An erasure shows this many of its requests. The trail has them all.
 const REQUESTS_SHOWN_MAX: usize = 16;
 /// So many identifiers of a list share a row.
 const ROW_IDS: usize = 32;
+/// A request for so many identifiers is [left unindexed](Taken::unindexed) at first.
+const LONG_IDS_MIN: usize = 1_024;
 /// How many rows a table keeps in memory, so that each takes about a megabyte.
 pub(crate) const KEPT_SMALL_ROWS: usize = 1 << 14;
 pub(crate) const KEPT_LARGE_ROWS: usize = 1 << 11;
@@ -32,7 +35,7 @@ pub(crate) fn name_of(bytes: &[u8]) -> Name {
 /// and not for each identifier.
 pub fn in_file_order(ids: impl IntoIterator<Item = Pseudonym>) -> std::vec::IntoIter<Pseudonym> {
     let mut ids = Vec::from_iter(ids);
-    ids.sort_unstable();
+    ids.sort_unstable_by_key(|id| u128::from_be_bytes(id.0));
     ids.into_iter()
 }
 
@@ -82,6 +85,11 @@ pub(crate) struct Taken {
     /// Nearly every erasure is asked for once, so the first request has a map of its own.
     first: Map<Pseudonym, Number>,
     later: Map<Pseudonym, Vec<Number>>,
+    /// The last request, with its identifiers in order, if those two maps lack it. Filling them can take a
+    /// tenth of a second, which a storm would wait for.
+    unindexed: Option<(Number, Arc<[Pseudonym]>)>,
+    /// For each case, in lower case, the beginning of each list that was asked for under it, and when first.
+    cases: Map<(Name, Name, usize), (Number, KeptList)>,
 }
 
 impl Taken {
@@ -92,10 +100,13 @@ impl Taken {
             lists: Map::on(scratch, KEPT_LARGE_ROWS),
             first: Map::on(scratch, KEPT_SMALL_ROWS),
             later: Map::on(scratch, KEPT_SMALL_ROWS),
+            unindexed: None,
+            cases: Map::on(scratch, KEPT_SMALL_ROWS),
         }
     }
 
     pub(crate) fn add(&mut self, request: Request, patients: &Patients) -> Number {
+        self.finish_index();
         let (number, all) = (self.next, self.keep(patients.all()));
         self.next += 1;
         let row = Row {
@@ -109,8 +120,38 @@ impl Taken {
             names_all: false,
         };
         self.rows.insert(number, row);
-        self.attribute(patients.all(), number);
+        let mut ids = Vec::from_iter(in_file_order(patients.all().iter().copied()));
+        ids.dedup();
+        match ids.len() >= LONG_IDS_MIN {
+            true => self.unindexed = Some((number, ids.into())),
+            false => self.attribute(&ids, number),
+        }
         number
+    }
+
+    fn finish_index(&mut self) {
+        if let Some((number, ids)) = self.unindexed.take() {
+            self.attribute(&ids, number);
+        }
+    }
+
+    /// Notes that the first so many identifiers of a request were asked for under a case.
+    pub(crate) fn add_to_case(&mut self, reference: &str, number: Number, named: usize) {
+        let list = self.row(number).all;
+        let key = (case_name(reference), list.name, named);
+        if self.cases.find(key).is_none() {
+            self.cases.insert(key, (number, list));
+        }
+    }
+
+    fn case(&self, reference: &str) -> Vec<Pseudonym> {
+        let least = (case_name(reference), Name::default(), 0);
+        let mut lists = Vec::from_iter(self.cases.group(least, |(case, ..)| case));
+        lists.sort_unstable_by_key(|&(_, (number, _))| number);
+        let lists = lists.into_iter();
+        let asked = lists.flat_map(|((.., named), (_, list))| self.list(list).take(named));
+        let mut seen = HashSet::new();
+        asked.filter(|&id| seen.insert(id)).collect()
     }
 
     /// Counts the linked identifiers of a request as named too.
@@ -123,6 +164,7 @@ impl Taken {
     }
 
     pub(crate) fn retract(&mut self, number: Number) {
+        self.finish_index();
         for &id in self.patients(number).all() {
             let numbers = self.numbers_of(id);
             self.first.remove(id);
@@ -146,9 +188,13 @@ impl Taken {
 
     pub(crate) fn patients(&self, number: Number) -> Patients {
         let Row { all, asked, .. } = self.row(number);
-        let rows = (0..all.rows).map(|row| self.lists.get((all.name, row)));
-        let ids = Vec::from_iter(rows.flat_map(|row| row.expect("no list is ever removed")));
+        let ids = Vec::from_iter(self.list(all));
         Patients::new(&ids[..asked], ids[asked..].iter().copied())
+    }
+
+    fn list(&self, list: KeptList) -> impl Iterator<Item = Pseudonym> {
+        let rows = (0..list.rows).map(move |row| self.lists.get((list.name, row)));
+        rows.flat_map(|row| row.expect("no list is ever removed"))
     }
 
     /// The identifiers that a request named, each once.
@@ -163,11 +209,29 @@ impl Taken {
     }
 
     pub(crate) fn concerns(&self, id: Pseudonym) -> bool {
-        self.first.find(id).is_some()
+        self.unindexed_request_for(id).is_some() || self.first.find(id).is_some()
+    }
+
+    fn unindexed_request_for(&self, id: Pseudonym) -> Option<Number> {
+        let (number, ids) = self.unindexed.as_ref()?;
+        ids.binary_search(&id).is_ok().then_some(*number)
     }
 
     /// The requests for an erasure, oldest first.
     pub(crate) fn numbers_of(&self, id: Pseudonym) -> Vec<Number> {
+        let mut numbers = self.indexed_numbers_of(id);
+        let last = self.unindexed_request_for(id);
+        let is_shown = |&last: &Number| is_shown(&numbers, |it| self.is_repeat(last, it));
+        numbers.extend(last.filter(is_shown));
+        numbers
+    }
+
+    fn is_repeat(&self, number: Number, earlier: Number) -> bool {
+        let (request, earlier) = (self.row(number), self.row(earlier));
+        earlier.requested_by == request.requested_by && earlier.reference == request.reference
+    }
+
+    fn indexed_numbers_of(&self, id: Pseudonym) -> Vec<Number> {
         let first = self.first.get(id);
         let later = first.and_then(|_| self.later.get(id));
         first.into_iter().chain(later.unwrap_or_default()).collect()
@@ -192,27 +256,78 @@ impl Taken {
         }
     }
 
+    /// The `ids` are in order, and each is there once.
     fn attribute(&mut self, ids: &[Pseudonym], number: Number) {
-        let (request, mut repeats) = (self.row(number), HashMap::new());
-        let mut ids = Vec::from_iter(in_file_order(ids.iter().copied()));
-        ids.dedup();
-        // All are read before any is written, or the later ones would search the files of the earlier ones.
-        let earlier = Vec::from_iter(ids.iter().map(|&id| self.numbers_of(id)));
-        for (id, mut numbers) in ids.into_iter().zip(earlier) {
-            let is_repeated = |&earlier: &Number| {
-                *repeats.entry(earlier).or_insert_with(|| {
-                    let earlier = self.row(earlier);
-                    earlier.requested_by == request.requested_by
-                        && earlier.reference == request.reference
-                })
-            };
+        let (mut first, mut later, mut repeats) = (Vec::new(), Vec::new(), HashMap::new());
+        for &id in ids {
+            let mut numbers = self.indexed_numbers_of(id);
+            let is_repeat = |it| *(repeats.entry(it)).or_insert_with(|| self.is_repeat(number, it));
             if numbers.is_empty() {
-                self.first.insert(id, number);
-            } else if numbers.len() < REQUESTS_SHOWN_MAX && !numbers.iter().any(is_repeated) {
+                first.push((id, number));
+            } else if is_shown(&numbers, is_repeat) {
                 numbers.push(number);
-                self.later.insert(id, numbers.split_off(1));
+                later.push((id, numbers.split_off(1)));
             }
         }
+        self.first.insert_all(first);
+        self.later.insert_all(later);
+    }
+}
+
+/// Whether an erasure shows a further request beside the `earlier` ones.
+fn is_shown(earlier: &[Number], is_repeat_of: impl FnMut(Number) -> bool) -> bool {
+    earlier.len() < REQUESTS_SHOWN_MAX && !earlier.iter().copied().any(is_repeat_of)
+}
+
+fn case_name(reference: &str) -> Name {
+    name_of(reference.to_lowercase().as_bytes())
+}
+
+/// Who has asked for whom.
+impl Office {
+    /// The requests that this site took for any of these erasures, each with those that it concerns.
+    pub fn requests_among(
+        &self,
+        ids: impl IntoIterator<Item = Pseudonym>,
+    ) -> Vec<(Request, Vec<Pseudonym>)> {
+        let (ids, mut found) = (in_file_order(ids), BTreeMap::<_, Vec<_>>::new());
+        let taken = &lock(&self.register).taken;
+        for id in ids {
+            for number in taken.numbers_of(id) {
+                found.entry(number).or_default().push(id);
+            }
+        }
+        Vec::from_iter((found.into_iter()).map(|(number, ids)| (taken.request(number), ids)))
+    }
+
+    /// What this site was asked to erase under a case reference, whatever its capitals.
+    pub fn case(&self, reference: &str) -> Vec<Pseudonym> {
+        let taken = lock(&self.register).taken.clone();
+        taken.case(reference)
+    }
+
+    /// Work that a long request has left, and that the next request would otherwise do. It holds nobody up,
+    /// and changes no answer.
+    pub fn indexing(&self) -> Option<impl FnOnce() + Send + use<>> {
+        let (number, ids) = lock(&self.register).taken.unindexed.clone()?;
+        let register = self.register.clone();
+        Some(move || {
+            // Whatever changes the index finishes it first.
+            let is_unchanged = |taken: &Taken| {
+                (taken.unindexed.as_ref()).is_some_and(|(_, its)| Arc::ptr_eq(its, &ids))
+            };
+            let mut copy = lock(&register).taken.clone();
+            if !is_unchanged(&copy) {
+                return;
+            }
+            copy.attribute(&ids, number);
+            let taken = &mut lock(&register).taken;
+            if is_unchanged(taken) {
+                std::mem::swap(&mut taken.first, &mut copy.first);
+                std::mem::swap(&mut taken.later, &mut copy.later);
+                taken.unindexed = None;
+            }
+        })
     }
 }
 
@@ -296,6 +411,7 @@ mod tests {
             };
             taken.add(request, &Patients::new(&ids, []));
         }
+        taken.finish_index();
         let jumps = jumps();
         assert!((1..100).contains(&jumps), "{jumps} reads went backwards");
         assert_eq!(taken.named(2), ids);

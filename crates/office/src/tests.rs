@@ -140,3 +140,58 @@ fn a_repeat_does_not_stand_in_for_a_lost_request_that_the_ledger_shows_only_afte
         assert_eq!(lines(4_001), []);
     }
 }
+
+fn office_in(folder: &tempfile::TempDir) -> Office {
+    Office::open(&[folder.path().into()], Owner::of(&[1; 32]), None).unwrap()
+}
+
+fn numbered(numbers: std::ops::Range<u32>) -> Vec<Pseudonym> {
+    Vec::from_iter(numbers.map(|number| Pseudonym(crate::taken::name_of(&number.to_le_bytes()))))
+}
+
+fn ask(office: &Office, who: &str, case: &str, ids: &[Pseudonym]) {
+    let ruling = office.request(who, Some(case.into()), Patients::new(ids, []));
+    assert_eq!(ruling.unwrap(), Ruling::Proceed);
+}
+
+#[test]
+fn a_case_has_each_patient_once_and_in_order_however_often_its_lists_are_sent() {
+    let folder = tempfile::tempdir().unwrap();
+    let office = office_in(&folder);
+    for (case, numbers) in [("Nightly", 0..70), ("other", 200..300), ("nightly", 50..90)] {
+        ask(&office, "job", case, &numbered(numbers.clone()));
+        ask(&office, "job", case, &numbered(numbers));
+    }
+    assert_eq!(office.case("NIGHTLY"), numbered(0..90));
+}
+
+#[test]
+fn a_long_list_is_attributed_alike_whenever_and_whether_it_is_indexed() {
+    let lists = [
+        ("ann", 0..3_000),
+        ("ann", 1_000..4_000),
+        ("bob", 2_000..5_000),
+    ];
+    for late_by in 0..=lists.len() {
+        let folder = tempfile::tempdir().unwrap();
+        let (office, mut work) = (office_in(&folder), std::collections::VecDeque::new());
+        for (who, numbers) in lists.clone() {
+            ask(&office, who, "case", &numbered(numbers));
+            work.push_back(
+                office
+                    .indexing()
+                    .expect("the request has left the index to others"),
+            );
+            if work.len() > late_by {
+                work.pop_front().unwrap()();
+            }
+        }
+        assert_eq!(office.indexing().is_none(), late_by == 0);
+        for (number, id) in numbered(0..5_001).into_iter().enumerate() {
+            let askers = office.requests(id).into_iter().map(|it| it.requested_by);
+            let truth = [("ann", 0..4_000), ("bob", 2_000..5_000)].into_iter();
+            let truth = truth.filter(|(_, asked)| asked.contains(&number));
+            assert!(askers.eq(truth.map(|(who, _)| who)), "of patient {number}");
+        }
+    }
+}

@@ -298,7 +298,8 @@ async fn approve_list(
         list.request.reference.as_deref(),
     );
     let (asked, asked_at) = (list.patients.asked(), list.request.requested_at);
-    let occasions = askers::Occasions::of(app, asker, case, asked, asked_at);
+    let earlier = app.office.requests_among(asked.iter().copied());
+    let occasions = askers::Occasions::of(app, asker, case, earlier, asked_at);
     let orders = occasions.mark(review.orders(app.site.tag_of(asker)));
     let reply = submit(app, orders, options).await?;
     app.office.submitted(id, who);
