@@ -3,7 +3,9 @@
 import json
 import shutil
 import subprocess
+import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -205,11 +207,11 @@ def traced(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setenv("TAMSIN_LOG", "warn,tamsin::timeline=trace")
 
 
-def long_messages(net: Federation, kind: str) -> int:
-    """How many messages of this kind and over 100 kB site-1 has sent."""
+def messages(net: Federation, kind: str, least_bytes: int = 0) -> int:
+    """How many messages of this kind and size site-1 has sent."""
     lines = (net.folder / "site-1.log").read_text().splitlines(keepends=True)
     sent = (json.loads(line) for line in lines if f'"{kind}"' in line and line.endswith("\n"))
-    return sum(line.get("fields", line)["bytes"] > 100_000 for line in sent)
+    return sum(line.get("fields", line)["bytes"] >= least_bytes for line in sent)
 
 
 def test_the_line_of_the_longest_list_is_deposited_in_one_write(
@@ -218,4 +220,29 @@ def test_the_line_of_the_longest_list_is_deposited_in_one_write(
     traced(monkeypatch)
     net = federation(1).start()
     send(net, [f"p{number}" for number in range(50_000)])
-    assert long_messages(net, "Call.Deposit") == long_messages(net, "Call.Erase") == 1
+    assert messages(net, "Call.Deposit", 100_000) == messages(net, "Call.Erase", 100_000) == 1
+
+
+def test_a_wait_for_which_the_leader_has_no_room_still_lasts_until_its_state(
+    federation: Make, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    traced(monkeypatch)
+    net = loaded(federation(3, "--lease", "30s"))
+    net.kill("site-3")
+    # The leader holds five lists of this length for one site.
+    lists = [send(net, ["carl", *(f"{name}{n}" for n in range(49_999))])["id"] for name in "abcdef"]
+
+    def wait(id: str) -> None:
+        began, reply = time.monotonic(), net.call("site-1", f"{LISTS}/{id}?wait=complete")
+        assert reply.status_code == 503 or reply.json()["state"] == "complete" or time.monotonic() > began + 28
+
+    earlier = messages(net, "Query.Erasures")
+    with ThreadPoolExecutor(len(lists)) as pool:
+        waits = [pool.submit(wait, id) for id in lists]
+        eventually(lambda: messages(net, "Query.Erasures") >= earlier + len(lists))
+        # The leader takes one long lookup with each write.
+        for _ in lists:
+            net.persist("site-1", "/v1/erasures", json={"patient_ids": ["nobody"]})
+        net.start("site-3")
+    for each in waits:
+        each.result()

@@ -16,6 +16,7 @@ use tokio::sync::{Mutex, Notify, RwLock, watch};
 
 use crate::deposits::Deposits;
 use crate::fetches::Fetches;
+use crate::list_looks::ListLooks;
 use crate::metrics::Requests;
 use crate::sign_in::SignIn;
 
@@ -35,6 +36,7 @@ pub struct AppState {
     /// How far this process has copied the ledger's erasures into the audit trail.
     pub trail_place: Mutex<Option<TrailPlace>>,
     pub trail_marks: TrailMarks,
+    pub list_looks: ListLooks,
     pub list_turn: ListTurn,
     pub retention: Enforcement,
     /// The columns that the federation's records have.

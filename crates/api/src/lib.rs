@@ -18,6 +18,7 @@ mod grounds;
 mod hospitals;
 mod hub;
 mod lane;
+mod list_looks;
 mod memory;
 mod metrics;
 mod openapi;
@@ -96,6 +97,7 @@ pub async fn serve(listener: TcpListener, site: Site) -> Result<(), Error> {
         waiting_links: Default::default(),
         link_fetches: Default::default(),
         implausible_records: Default::default(),
+        list_looks: Default::default(),
         list_turn: Default::default(),
         retention: Default::default(),
         trail_place: Default::default(),

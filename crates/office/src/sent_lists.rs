@@ -12,7 +12,7 @@ use crate::taken::{KEPT_LARGE_ROWS, Name, Number, name_of};
 use crate::{List, ListStage, Office, Patients, lock};
 
 /// Names who asked, under which reference, for which erasures in which order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct ListId(Name);
 
 impl ListId {

@@ -29,6 +29,8 @@ const DEPOSITS_WAIT_MS: Millis = 1_200_000;
 
 /// Client requests beyond this many are turned away.
 const REQUESTS_MAX: usize = 4_096;
+/// Lookups that wait for a stage are counted apart, since each may keep its place for half a minute.
+const WAITS_MAX: usize = 12_288;
 
 /// What shows that another process has run as this site.
 #[derive(Default)]
@@ -98,6 +100,24 @@ pub(super) struct Pending {
     pub(super) deadline: Millis,
     /// How far signs of a working quorum may put the deadline off.
     latest_deadline: Millis,
+}
+
+/// How long `request` may wait for a stage, if it is a lookup that does.
+fn wait_of(request: &ClientRequest) -> Option<Millis> {
+    match request {
+        ClientRequest::Query(Query::Erasures { wait, .. }) => wait.map(|(_, wait_ms)| wait_ms),
+        _ => None,
+    }
+}
+
+impl super::Site {
+    /// Nobody wants the outcome of this client request any more. If it only waits for a stage, it ends.
+    pub fn abandon(&mut self, id: CallId) {
+        let pending = self.core.requests.get(&id);
+        if pending.is_some_and(|pending| wait_of(&pending.request).is_some()) {
+            self.core.give_up(id, "its client has gone".into());
+        }
+    }
 }
 
 /// The enrolments that this site may have to take back.
@@ -334,13 +354,10 @@ impl Core {
     pub(super) fn submit(&mut self, now: Millis, request: ClientRequest) -> CallId {
         let id = self.next_call();
         let wait_ms = match request {
-            ClientRequest::Query(Query::Erasures {
-                wait: Some((_, wait_ms)),
-                ..
-            }) => wait_ms,
             ClientRequest::Query(Query::Deposits(_)) => DEPOSITS_WAIT_MS,
-            _ => 0,
+            _ => wait_of(&request).unwrap_or(0),
         };
+        let is_wait = wait_of(&request).is_some();
         let orders = match &request {
             ClientRequest::Erase(orders) => orders.len(),
             ClientRequest::Deposit(deposit) => deposit.piece.len() / size_of::<Pseudonym>(),
@@ -354,7 +371,10 @@ impl Core {
                 latest_deadline: now + time_for_list(orders, DEADLINE_MS) + wait_ms,
             },
         );
-        if self.requests.len() > REQUESTS_MAX {
+        let places = if is_wait { WAITS_MAX } else { REQUESTS_MAX };
+        let is_alike = |other: &&Pending| wait_of(&other.request).is_some() == is_wait;
+        if self.requests.len() > places && self.requests.values().filter(is_alike).count() > places
+        {
             self.give_up(id, "too many requests are waiting for the ledger".into());
         }
         id

@@ -176,6 +176,9 @@ impl Driver {
                 self.save_losses(losses);
             }
             self.attest_retraining();
+            for (&id, _) in self.waiters.iter().filter(|(_, waiter)| waiter.is_closed()) {
+                self.rules.abandon(id);
+            }
             self.rules.advance(lease_clock::now(), &self.disk);
             self.note_unexplained();
             self.carry_out();

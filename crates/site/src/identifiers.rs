@@ -187,7 +187,7 @@ impl Site {
     /// The identifier systems, as of some moment during the call.
     pub async fn systems(&self) -> Result<Arc<Systems>, Error> {
         // The hub tells of a new configuration before it answers any later question.
-        self.statuses(Vec::new(), None).await?;
+        self.status_list(&[], None).await?;
         Ok(self.known_systems())
     }
 

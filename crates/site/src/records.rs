@@ -416,7 +416,7 @@ impl Site {
             let added = added.map_err(|_| Error::stopping())??;
             if added > 0 && held + added > PATIENT_RECORDS_MAX {
                 // An erased patient's rows are dropped, however many they are.
-                if let [Some(_)] = self.statuses(vec![pseudonym], None).await?[..] {
+                if let [Some(_)] = self.lookup(vec![pseudonym]).await?[..] {
                     continue;
                 }
                 return Err(Error::TooMuch(format!(

@@ -53,7 +53,7 @@ pub async fn send_erasure_list(
     let list = app.office.sent_list(id).ok_or_else(|| {
         tamsin_site::Error::unavailable("this site's audit trail has yet to show the list")
     })?;
-    let progress = progress(id, list, taken.statuses.iter().map(Some));
+    let progress = progress(id, list, taken.statuses.iter().map(|status| (status, 1)));
     Ok((StatusCode::ACCEPTED, Json(progress)))
 }
 
@@ -71,15 +71,24 @@ pub async fn erasure_list(
     Named(id): Named<String>,
     Params(options): Params<Options>,
 ) -> Result<Json<ErasureList>> {
-    let (id, list) = find(&app, &id).await?;
-    let ids = list.patients.asked();
-    pass.lane.widen(&pass.room, ids.len() * ITEM_BYTES).await?;
-    let parts = app.site.lookup_lists(ids, options.wait()).await?;
-    let found = Vec::from_iter(parts.iter().flat_map(StatusList::unnamed));
-    if found.contains(&None) {
-        require_every_member_heard(&app).await?;
-    }
-    Ok(Json(progress(id, list, found.into_iter())))
+    app.deposits.ensure_fetched().await?;
+    let id = parse(&id)?;
+    let look = async |wait| {
+        // The list is not kept while this waits for room.
+        let rows = find(&app, id)?.patients.asked().len();
+        pass.lane.widen(&pass.room, rows * ITEM_BYTES).await?;
+        let list = find(&app, id)?;
+        let parts = app.site.lookup_lists(list.patients.asked(), wait).await?;
+        if !parts.iter().all(StatusList::has_all) {
+            require_every_member_heard(&app).await?;
+        }
+        Ok(progress(
+            id,
+            list,
+            parts.iter().flat_map(StatusList::counted),
+        ))
+    };
+    Ok(Json(app.list_looks.share(id, options.wait(), look).await?))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -110,7 +119,8 @@ pub async fn erasures_of_list(
     Params(rows): Params<Rows>,
     Params(options): Params<Options>,
 ) -> Result<Response> {
-    let (_, list) = find(&app, &id).await?;
+    app.deposits.ensure_fetched().await?;
+    let list = find(&app, parse(&id)?)?;
     let asked = list.patients.asked();
     let rest = &asked[rows.offset.min(asked.len() as u64) as usize..];
     let limit = rows.limit.unwrap_or(1_000).min(IDS_MAX as u64) as usize;
@@ -125,21 +135,24 @@ pub async fn erasures_of_list(
     erasures::in_full(app, &pass, found).await
 }
 
-async fn find(app: &App, id: &str) -> Result<(ListId, SentList)> {
-    app.deposits.ensure_fetched().await?;
-    let found = (id.parse().ok()).and_then(|id| Some((id, app.office.sent_list(id)?)));
-    found.ok_or(Refusal::Unknown("list"))
+fn parse(id: &str) -> Result<ListId> {
+    id.parse().map_err(|()| Refusal::Unknown("list"))
 }
 
-/// Counts the `statuses` of a list's rows.
+/// The deposits must have been fetched.
+fn find(app: &App, id: ListId) -> Result<SentList> {
+    app.office.sent_list(id).ok_or(Refusal::Unknown("list"))
+}
+
+/// Adds up the `statuses` of those of a list's rows that are requested. Each comes with how many rows have it.
 fn progress<'a>(
     id: ListId,
     sent: SentList,
-    statuses: impl ExactSizeIterator<Item = Option<&'a ErasureStatus>>,
+    statuses: impl Iterator<Item = (&'a ErasureStatus, u64)>,
 ) -> ErasureList {
     let mut list = ErasureList {
         id: id.to_string(),
-        total: statuses.len() as u64,
+        total: sent.patients.asked().len() as u64,
         reference: sent.request.reference,
         requested_by: sent.request.requested_by,
         approved_by: sent.request.approved_by,
@@ -149,34 +162,34 @@ fn progress<'a>(
     };
     let (mut awaited, mut unsure, mut drafts) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
     let (mut last_steps, mut purged) = ([None; 3], 0);
-    for status in statuses.flatten() {
+    for (status, rows) in statuses {
         let status = &*status.as_reported();
-        list.states.add(status.stage.into());
-        list.erased += u64::from(status.outcome == Some(Finding::Erased));
-        list.not_found += u64::from(status.outcome == Some(Finding::NotFound));
+        (0..rows).for_each(|_| list.states.add(status.stage.into()));
+        list.erased += rows * u64::from(status.outcome == Some(Finding::Erased));
+        list.not_found += rows * u64::from(status.outcome == Some(Finding::NotFound));
         awaited.extend(&status.waiting_for);
         unsure.extend(&status.unsure);
         drafts.extend(&status.drafts);
         let mut is_unfinished = !status.unfinished.is_empty();
         for addendum in &status.addenda {
-            list.addenda.add(addendum.stage().into());
+            (0..rows).for_each(|_| list.addenda.add(addendum.stage().into()));
             if addendum.stage() < Stage::Complete {
                 awaited.insert(addendum.site);
                 is_unfinished = true;
             }
         }
         if status.stage == Stage::Complete {
-            list.unfinished += u64::from(is_unfinished);
+            list.unfinished += rows * u64::from(is_unfinished);
         } else {
             let due_at = Timestamp(status.accepted_ms + DEADLINE_MS);
             list.due_at = list.due_at.into_iter().chain([due_at]).min();
         }
         if !status.drafts.is_empty() {
-            list.with_drafts += 1;
+            list.with_drafts += rows;
             list.undecided +=
-                u64::from(status.stage == Stage::Fenced && status.waiting_for.is_empty());
+                rows * u64::from(status.stage == Stage::Fenced && status.waiting_for.is_empty());
         }
-        purged += u64::from(status.purged_ms.is_some());
+        purged += rows * u64::from(status.purged_ms.is_some());
         let steps = [status.fenced_ms, status.purged_ms, status.completed_ms];
         last_steps = std::array::from_fn(|step| last_steps[step].max(steps[step]));
     }

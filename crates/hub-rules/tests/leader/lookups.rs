@@ -48,3 +48,31 @@ fn a_long_lookup_that_its_site_has_given_up_is_not_worked_out() {
     flood(&mut script, 1, 3..4);
     assert_eq!(next_write(&mut script), (vec![3], vec![0, 1, 2]));
 }
+
+#[test]
+fn waits_take_no_place_from_other_calls_and_only_they_end_when_their_client_goes() {
+    use tamsin_site_rules::{ClientRequest, Output};
+
+    let mut script = Script::founded(2);
+    let mut site = crate::list_receipts::connected(&mut script, BYSTANDER).rules;
+    let lookup = |wait| {
+        let pseudonyms = vec![PATIENT];
+        ClientRequest::Query(Query::Erasures { pseudonyms, wait })
+    };
+    let finished = |site: &mut tamsin_site_rules::Site| {
+        let outputs = site.take_outputs().into_iter();
+        Vec::from_iter(outputs.filter_map(|output| match output {
+            Output::Finish(id, _) => Some(id),
+            _ => None,
+        }))
+    };
+    let wait = || lookup(Some((Stage::Complete, 30_000)));
+    let waits = Vec::from_iter((0..10_000).map(|_| site.submit(script.now, wait())));
+    let request = site.submit(script.now, ClientRequest::Erase(vec![PATIENT.into()]));
+    assert_eq!(finished(&mut site), []);
+    site.abandon(waits[7]);
+    site.abandon(request);
+    assert_eq!(finished(&mut site), [waits[7]]);
+    (0..10_000).for_each(|_| _ = site.submit(script.now, wait()));
+    assert!(!finished(&mut site).is_empty(), "waits have no bound");
+}
