@@ -8,6 +8,7 @@
 //! next frame is such a message's whole envelope.
 
 mod bounded;
+mod last_list;
 mod message;
 mod sending;
 
@@ -20,11 +21,14 @@ use tokio::time::{Instant, timeout};
 
 use crate::link::FrameReader;
 use crate::timeline;
+use last_list::LastList;
 pub use message::{Message, Overtaking};
 pub use sending::send_all;
 
 /// The first byte of an envelope that holds another one, compressed. No wire format has this number.
 const PACKED: u8 = 0;
+/// The same for one that holds a lookup without its patients, who are those of the [`LastList`].
+const ABRIDGED: u8 = u8::MAX;
 /// The longest frame that is read.
 const FRAME_BYTES: usize = 256 << 10;
 /// The most bytes of one envelope.
@@ -80,6 +84,7 @@ pub struct Inbox {
     swelling_max: usize,
     /// The start of an envelope that was overtaken, and its full length.
     interrupted: Option<(BytesMut, usize)>,
+    last_list: LastList,
 }
 
 impl Inbox {
@@ -101,6 +106,7 @@ impl Inbox {
             envelope_bytes_max,
             swelling_max: SWELLING_MAX,
             interrupted: None,
+            last_list: LastList::default(),
         }
     }
 
@@ -121,14 +127,9 @@ impl Inbox {
         mut progress: impl FnMut(),
     ) -> io::Result<M> {
         match self.envelope(&mut progress).await? {
-            Envelope::InTurn(envelope) => match &envelope[..] {
-                [PACKED, packed @ ..] if M::MAY_BE_PACKED => {
-                    let plain = unpack(packed, self.envelope_bytes_max);
-                    self.open(&plain.ok_or_else(malformed)?)
-                }
-                plain => self.open(plain),
-            }
-            .inspect(|message| timeline::message("received", message, envelope.len())),
+            Envelope::InTurn(envelope) => self
+                .open_in_turn(&envelope)
+                .inspect(|message| timeline::message("received", message, envelope.len())),
             Envelope::Overtaking(envelope) => {
                 let message: M = self.open(&envelope)?;
                 match message.overtaking() {
@@ -137,6 +138,22 @@ impl Inbox {
                 }
             }
         }
+    }
+
+    fn open_in_turn<M: Message>(&mut self, envelope: &[u8]) -> io::Result<M> {
+        let message = match envelope {
+            [ABRIDGED, plain @ ..] => {
+                let message = self.open(plain)?;
+                return self.last_list.restore(message).ok_or_else(malformed);
+            }
+            [PACKED, packed @ ..] if M::MAY_BE_PACKED => {
+                let plain = unpack(packed, self.envelope_bytes_max);
+                self.open(&plain.ok_or_else(malformed)?)?
+            }
+            plain => self.open(plain)?,
+        };
+        self.last_list.note(&message);
+        Ok(message)
     }
 
     fn open<M: Message>(&self, envelope: &[u8]) -> io::Result<M> {

@@ -2,14 +2,16 @@
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tamsin_protocol::{Answer, LogIndex, Reply, ToHub, ToSite};
+use tamsin_protocol::{
+    Answer, CALL_PATIENTS_MAX, Call, LogIndex, Pseudonym, Query, Reply, ToHub, ToSite,
+};
 
 use crate::timeline::Described;
 
 /// A message of either direction.
 pub trait Message: Serialize + DeserializeOwned + Described {
-    /// Whether messages of this direction may arrive compressed. A hub must know what a message will
-    /// cost it from the bytes that it has read, so sites compress nothing.
+    /// Whether messages of this direction may arrive compressed. A hub must know what parsing a
+    /// message will cost it from the bytes that it has read, so sites compress nothing.
     const MAY_BE_PACKED: bool = false;
 
     /// Whether it lists things that differ in little but their pseudonyms, and so is worth compressing.
@@ -20,6 +22,16 @@ pub trait Message: Serialize + DeserializeOwned + Described {
     /// Whether it need not be sent if a later message of its kind is waiting too.
     fn is_replaceable(&self) -> bool {
         false
+    }
+
+    /// The patients that it names, if a lookup of the same may follow.
+    fn list(&self) -> Vec<Pseudonym> {
+        Vec::new()
+    }
+
+    /// Those patients, if it is a lookup.
+    fn looked_up(&mut self) -> Option<&mut Vec<Pseudonym>> {
+        None
     }
 
     /// When it may go ahead of a long message, if ever. Such messages keep their own order.
@@ -46,6 +58,22 @@ pub enum Overtaking {
 impl Message for ToHub {
     fn is_replaceable(&self) -> bool {
         matches!(self, Self::Offer { .. })
+    }
+
+    fn list(&self) -> Vec<Pseudonym> {
+        match self {
+            Self::Call(_, call) if call.pseudonyms() > CALL_PATIENTS_MAX => Vec::new(),
+            Self::Call(_, Call::Erase(orders)) => orders.iter().map(|it| it.pseudonym).collect(),
+            Self::Call(_, Call::Query(Query::Erasures { pseudonyms, .. })) => pseudonyms.clone(),
+            _ => Vec::new(),
+        }
+    }
+
+    fn looked_up(&mut self) -> Option<&mut Vec<Pseudonym>> {
+        match self {
+            Self::Call(_, Call::Query(Query::Erasures { pseudonyms, .. })) => Some(pseudonyms),
+            _ => None,
+        }
     }
 
     fn overtaking(&self) -> Option<Overtaking> {

@@ -9,7 +9,7 @@ use tamsin_protocol::packing::pack;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
-use super::{Message, OUTBOX_MESSAGES, Overtaking, PACKED};
+use super::{ABRIDGED, LastList, Message, OUTBOX_MESSAGES, Overtaking, PACKED};
 use crate::link::FrameWriter;
 use crate::timeline;
 
@@ -30,6 +30,7 @@ pub async fn send_all<M: Message>(
         waiting: VecDeque::new(),
         told: None,
         turn_bytes: 0,
+        last_list: LastList::default(),
     };
     loop {
         match timeout(KEEPALIVE, sender.outbox.recv()).await {
@@ -50,6 +51,7 @@ struct Sender<M> {
     told: Option<LogIndex>,
     /// Sent since the link was idle, or since messages could last overtake.
     turn_bytes: usize,
+    last_list: LastList,
 }
 
 impl<M: Message> Sender<M> {
@@ -75,12 +77,13 @@ impl<M: Message> Sender<M> {
         self.frames.flush().await
     }
 
-    async fn send(&mut self, message: M) -> io::Result<()> {
+    async fn send(&mut self, mut message: M) -> io::Result<()> {
         if message.overtaking().is_some() {
             // A later one of its kind must not go ahead of it.
             self.turn_bytes = 0;
         }
-        let bytes = self.envelope(message)?;
+        let is_abridged = self.last_list.abridge(&mut message);
+        let bytes = self.envelope(message, is_abridged)?;
         let length = u32::try_from(bytes.len()).map_err(io::Error::other)?;
         self.frames.feed(&length.to_le_bytes()).await?;
         for chunk in bytes.chunks(TURN_BYTES) {
@@ -91,7 +94,7 @@ impl<M: Message> Sender<M> {
                 self.take_from_outbox();
                 while let Some(message) = self.take_overtaking() {
                     self.frames.feed(&[]).await?;
-                    self.frames.feed(&self.envelope(message)?).await?;
+                    self.frames.feed(&self.envelope(message, false)?).await?;
                 }
             }
             self.frames.feed(chunk).await?;
@@ -109,10 +112,12 @@ impl<M: Message> Sender<M> {
         }
     }
 
-    fn envelope(&self, message: M) -> io::Result<Vec<u8>> {
+    fn envelope(&self, message: M, is_abridged: bool) -> io::Result<Vec<u8>> {
         let bytes = postcard::to_stdvec(&(self.frames.format(), &message));
         let mut bytes = bytes.map_err(io::Error::other)?;
-        if message.is_repetitive() && bytes.len() >= PACKED_BYTES_MIN {
+        if is_abridged {
+            bytes.insert(0, ABRIDGED);
+        } else if message.is_repetitive() && bytes.len() >= PACKED_BYTES_MIN {
             bytes = [&[PACKED], &pack(&bytes)[..]].concat();
         }
         timeline::message("sent", &message, bytes.len());

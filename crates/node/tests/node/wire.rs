@@ -205,3 +205,65 @@ async fn a_storms_receipts_travel_in_half_their_size_and_no_hub_unpacks_anything
     let refusal = Inbox::new(reader).receive::<ToHub>().await.unwrap_err();
     assert!(refusal.to_string().contains("and then sent another"));
 }
+
+/// Lists that are asked for and looked up, with how many of these messages are long on the link.
+fn lists_and_lookups() -> (Vec<ToHub>, usize) {
+    let list = |numbers: std::ops::Range<u128>| {
+        Vec::from_iter(numbers.map(|number| Pseudonym(number.to_le_bytes())))
+    };
+    let erase = |numbers| ToHub::Call(1, Call::erase(list(numbers)));
+    let look_up = |numbers| {
+        let (pseudonyms, wait) = (list(numbers), None);
+        ToHub::Call(
+            2,
+            Call::Query(tamsin_protocol::Query::Erasures { pseudonyms, wait }),
+        )
+    };
+    let pings = |count| vec![ToHub::Ping; count];
+    let messages = [
+        vec![look_up(0..0), erase(0..9_000), erase(4_000..9_000)],
+        vec![
+            look_up(0..9_000),
+            erase(0..1),
+            look_up(0..0),
+            look_up(0..9_000),
+        ],
+        vec![look_up(1..9_001), look_up(1..9_001)],
+        // The last message after which the list is still known, and then the first after which it is not.
+        [pings(1_024), vec![look_up(1..9_001)]].concat(),
+        [pings(1_025), vec![look_up(1..9_001)]].concat(),
+    ];
+    (messages.concat(), 4)
+}
+
+#[tokio::test]
+async fn a_lookup_of_the_last_list_arrives_whole_although_its_patients_do_not_travel() {
+    let (messages, long) = lists_and_lookups();
+    let send = async || {
+        let ((outbox, reader), messages) = (connect(Duration::ZERO).await, messages.clone());
+        tokio::spawn(async move {
+            for message in messages {
+                outbox.send(message).await.unwrap();
+            }
+        });
+        reader
+    };
+    let mut inbox = Inbox::new(send().await);
+    for message in &messages {
+        assert!(inbox.receive::<ToHub>().await.unwrap() == *message);
+    }
+
+    let (mut reader, mut lengths) = (send().await, Vec::new());
+    while lengths.len() < messages.len() {
+        let frame = reader.recv().await.unwrap().unwrap();
+        let Ok(length) = frame[..].try_into().map(u32::from_le_bytes) else {
+            continue;
+        };
+        let mut left = length as usize;
+        while left > 0 {
+            left -= reader.recv().await.unwrap().unwrap().len();
+        }
+        lengths.push(length);
+    }
+    assert_eq!(lengths.iter().filter(|&&it| it > 1_000).count(), long);
+}
