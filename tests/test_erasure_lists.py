@@ -218,7 +218,8 @@ def test_the_line_of_the_longest_list_is_deposited_in_one_write(
     federation: Make, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     traced(monkeypatch)
-    net = federation(1).start()
+    # Under a short lease, a list goes in several calls.
+    net = federation(1, "--lease", "30s").start()
     send(net, [f"p{number}" for number in range(50_000)])
     assert messages(net, "Call.Deposit", 100_000) == messages(net, "Call.Erase", 100_000) == 1
 

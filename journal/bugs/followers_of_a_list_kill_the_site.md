@@ -1,11 +1,13 @@
-# Clients that follow a list kill the site
+# Clients that followed a list killed the site
 
 **Found by.** An outside test of large loads and floods.
 
 **How it showed.** A site with 1 GiB of memory had taken a list of 50,000. When 1,500 clients asked at once how far it had come, the site aborted with `memory allocation of 800016 bytes failed`.
 
-**The cause,** as read from the code. `erasure_list` and `erasures_of_list` in `crates/api/src/routes/erasure_lists.rs` read the whole list, which is 800 kB, and only then wait for room in their lane. So the lane's bound does not count those copies.
+**The cause.** Each call read the whole list, which is 800 kB, and only then waited for room in its lane. So the lane's bound did not count those copies. Each also asked the leader for itself.
 
-**It is open.** No fix has been tried. A call should take room for the list's length before it reads the list.
+**The fix.** A call keeps no list while it waits for room. The followers of one list take turns, and each takes the result of any look that began after it came (`crates/api/src/list_looks.rs`). So only one of them has the list in memory.
 
-**The test.** [Its script](../../tests/known_bugs/overload/followers_of_a_list_kill_the_site.py) is an expected failure, which runs only [on demand](../../tests/known_bugs/README.md).
+**The tests.** `a_thousand_followers_share_the_first_look_that_begins_after_they_came` counts two looks for a thousand followers. The finder's script passes with the fix.
+
+**The cost.** A follower that comes during another's look waits for that, and then for one more. An earlier look could lack what the follower has done or heard before it asked.
