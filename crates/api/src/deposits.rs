@@ -17,7 +17,7 @@ use tamsin_protocol::sealing::{PieceSize, seal_batch};
 use tamsin_protocol::trail::{DamagedDeposit, Deposit, Deposited};
 use tamsin_protocol::{Answer, Query, Quota};
 use tamsin_site::{Error, Site};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, OwnedRwLockReadGuard, RwLock};
 use tokio::time::timeout;
 
 use crate::piece_sizes::PieceSizes;
@@ -32,6 +32,8 @@ const STALL_PATIENCE: Duration = Duration::from_secs(10);
 /// How long a reply waits for the ledger to give it back.
 const FETCH_PATIENCE: Duration = Duration::from_secs(10);
 
+/// How long a piece waits for calls that have [`Precedence`].
+const PRECEDENCE_MAX: Duration = Duration::from_millis(500);
 /// A batch is cut again into large pieces only if it has so many small ones left.
 const RECUT_PIECES_MIN: usize = 4;
 
@@ -47,6 +49,9 @@ struct Standing {
     /// The deposits that the trail may lack, because the ledger could not read them.
     damaged: Vec<DamagedDeposit>,
 }
+
+/// While one of these lives, long pieces stay off the link, but only for a moment.
+pub type Precedence = OwnedRwLockReadGuard<()>;
 
 /// Clones share it.
 #[derive(Clone)]
@@ -64,6 +69,7 @@ pub struct Deposits {
     pieces: Arc<AtomicU64>,
     /// Whether a piece is on its way. Its call has a deadline of its own.
     is_sending: Arc<AtomicBool>,
+    precedences: Arc<RwLock<()>>,
     /// Whether the last try has left the ledger without some event, as for want of quota.
     is_refused: Arc<AtomicBool>,
 }
@@ -80,6 +86,7 @@ impl Deposits {
             last_id: Arc::default(),
             pieces: Arc::default(),
             is_sending: Arc::default(),
+            precedences: Arc::default(),
             is_refused: Arc::default(),
         }
     }
@@ -87,6 +94,12 @@ impl Deposits {
     /// Whether the ledger has taken the event with this id, which this process has added.
     pub fn has(&self, event: i64) -> bool {
         self.last_id.load(Ordering::SeqCst) >= event
+    }
+
+    /// Lets a call go ahead of the deposit of its own line, whoever begins that. Nothing if a piece is
+    /// waiting for an earlier call already.
+    pub fn give_precedence(&self) -> Option<Precedence> {
+        self.precedences.clone().try_read_owned().ok()
     }
 
     /// Gives the trail whatever only the ledger has of it.
@@ -306,6 +319,9 @@ impl Deposits {
             after: standing.deposited,
             ..standing.unsent[0].clone()
         };
+        if next.piece.len() >= PieceSize::Small.content_bytes() {
+            _ = timeout(PRECEDENCE_MAX, self.precedences.write()).await;
+        }
         let (sent_at, bytes, is_mere_part) =
             (Instant::now(), next.piece.len(), next.is_mere_part());
         self.is_sending.store(true, Ordering::SeqCst);
