@@ -4,7 +4,7 @@
 use std::collections::{HashMap, VecDeque};
 
 use tamsin_hub_rules::{LinkId, Output};
-use tamsin_protocol::{Millis, ToSite, encoded_bytes};
+use tamsin_protocol::{Millis, ToHub, ToSite, encoded_bytes};
 use tamsin_state::State;
 use tokio::sync::mpsc;
 
@@ -14,7 +14,7 @@ use crate::answers::Question;
 const UNSENT_BYTES_MAX: usize = 64 << 20;
 /// A receipt counts for far less than its size, since one honest call can bring back a million.
 const RECEIPT_BYTES: usize = 20;
-/// A site's queries beyond this many bytes are answered at once, instead of being held.
+/// A site's queries beyond this many bytes are answered at once, and the site asks again.
 const HELD_BYTES_MAX: usize = 4 << 20;
 
 pub(crate) struct Peer {
@@ -57,6 +57,13 @@ impl Peer {
         self.held.push(question);
     }
 
+    /// Drops a query that its site has given up.
+    pub(crate) fn hear(&mut self, message: &ToHub) {
+        if let ToHub::GiveUp(call) = message {
+            self.held.retain(|question| question.call != *call);
+        }
+    }
+
     /// The queries to answer now.
     pub(crate) fn take_due(&mut self, state: &State, now: Millis) -> Vec<Question> {
         let mut held_bytes = 0;
@@ -92,7 +99,7 @@ pub(crate) fn send_first(
 
 #[cfg(test)]
 mod tests {
-    use tamsin_protocol::{ErasureRequest, Pseudonym, ReceiptKey, Reply};
+    use tamsin_protocol::{ErasureRequest, Pseudonym, Query, ReceiptKey, Reply, SiteId};
 
     use super::*;
 
@@ -108,6 +115,16 @@ mod tests {
         let mut outputs = vec![greeting(), greeting(), greeting()];
         assert_eq!(send_first(&mut peers, &mut outputs), [1]);
         assert!(peers.is_empty());
+    }
+
+    #[test]
+    fn a_query_that_is_given_up_is_held_no_longer() {
+        let mut peer = Peer::new(mpsc::channel(1).0);
+        for call in 0..3 {
+            peer.hold(Question::new(SiteId(1), call, Query::Network, 0));
+        }
+        peer.hear(&ToHub::GiveUp(1));
+        assert!(peer.held.iter().map(|question| question.call).eq([0, 2]));
     }
 
     #[test]
