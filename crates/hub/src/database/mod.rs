@@ -31,7 +31,7 @@ use tokio::task::JoinSet;
 
 /// To be raised with any change to what [`State`] holds, or to what old entries add up to. Every hub
 /// then replays its whole ledger once, so a release that changes neither leaves it alone.
-const FORMAT: u32 = 20;
+const FORMAT: u32 = 21;
 /// The key of the row that has the [`Header`], and after it all of the state that is not in a table.
 const ROOT_KEY: [u8; 4] = [0; 4];
 

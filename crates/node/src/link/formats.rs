@@ -23,8 +23,8 @@ pub struct Formats {
 impl Formats {
     /// A release speaks one format. Raise it whenever the last release would misread a message.
     pub const SPOKEN: Self = Self {
-        oldest: 11,
-        newest: 11,
+        oldest: 12,
+        newest: 12,
     };
 
     /// What to offer in a handshake, best first.
