@@ -262,6 +262,12 @@ impl SiteProcess {
         for output in self.site.take_outputs() {
             self.carry_out(env, disk, output);
         }
+        env.counts.steps_with_covers_ahead += u64::from(self.site.covers_ahead().next().is_some());
+        let fenced = env.oracle.bases.ahead_at(&self.site) & env.oracle.promised.fenced;
+        if !fenced.is_empty() {
+            let violation = Violation::KeepsFencedBase(site_id(self.index), fenced);
+            env.oracle.violation.get_or_insert(violation);
+        }
         self.step_engine(env, disk);
         if let Some(Trouble::Forged(why)) = self.site.trouble() {
             let violation = Violation::RefusedVersion(site_id(self.index), why);
@@ -293,7 +299,7 @@ impl SiteProcess {
         env.note(format_args!("{node:?} gets on {link}: {message:?}"));
         if let ToSite::Covers(covers) = message {
             env.counts.collected_covers += covers.len() as u64;
-            self.site.receive_covers(hub, covers);
+            self.site.receive_covers(env.clock(node), hub, covers);
         } else if self.greeted_by == Some(link) {
             env.counts.farewells += u64::from(message == ToSite::Farewell);
             let lost = self.check_welcome(env, link, &message);
@@ -438,8 +444,14 @@ impl SiteProcess {
                 env.oracle.answerable[self.index] |= patients;
                 disk.acknowledged |= patients;
             }
-            (Some(Waiting::Erasure(orders, before)), Outcome::Reply(Reply::Accepted(statuses))) => {
+            (
+                Some(Waiting::Erasure(mut orders, before)),
+                Outcome::Reply(Reply::Accepted(statuses)),
+            ) => {
                 env.oracle.persons.settle(site_id(self.index), &orders);
+                if let Some(rest) = crate::budgets::rest_of(env, &mut orders, statuses.len()) {
+                    self.submit(env, rest);
+                }
                 let pseudonyms = Vec::from_iter(orders.iter().map(|order| order.pseudonym));
                 env.oracle
                     .acknowledged(pseudonyms.iter().copied().collect(), disk);
@@ -465,6 +477,9 @@ impl SiteProcess {
         match output {
             Output::Send(mut message) => {
                 self.note_links(env, &mut message);
+                if env.scenario.lists_covers {
+                    env.oracle.bases.note_message(site_id(self.index), &message);
+                }
                 if let ToHub::Call(_, tamsin_protocol::Call::RestoreLists(lists)) = &message {
                     let long = lists.iter().filter(|list| list.pseudonyms().len() > 1);
                     env.counts.returned_lists += long.count() as u64;
@@ -651,7 +666,10 @@ impl SiteProcess {
                 Report::Contribution {
                     batch,
                     contribution,
-                } => self.site.contributed(batch, contribution),
+                } => {
+                    (env.oracle.bases).note_contribution(site_id(self.index), &contribution);
+                    self.site.contributed(batch, contribution)
+                }
                 Report::Purged(purges) => self.site.purged(now, purges),
                 Report::Retrained(purges) => self.site.retrained(purges),
                 Report::StaysToRemove(stays) => {

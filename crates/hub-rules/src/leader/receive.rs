@@ -158,6 +158,10 @@ impl LeaderState {
                 }
                 true
             }
+            ToHub::RoomForPages(pages, known) => {
+                self.keeping.note_room(site, pages, known);
+                true
+            }
             ToHub::Kept(bookmark) => {
                 self.keeping.note(state, now, site, bookmark);
                 true
@@ -236,10 +240,20 @@ impl LeaderState {
                 }
                 possible
             }
+            ToHub::GiveUp(id) => {
+                session.calls.give_up(id);
+                true
+            }
             ToHub::Call(id, call) => {
                 self.gathering.note_call(now);
                 self.cut_off_loads.note_call(state, site, id, &call);
-                if !session.calls.push(now, id, call) {
+                let is_turned_away = self.turns_away(site, &call);
+                let session = self.sessions.get_mut(&site).expect("it has called");
+                if is_turned_away
+                    || !session
+                        .calls
+                        .push(state, self.budget, now, site, (id, call))
+                {
                     let busy = Reply::Unavailable("the hub is overloaded".into());
                     outputs.push(Output::Send(session.link, ToSite::Reply(id, busy)));
                 }

@@ -6,6 +6,7 @@ use itertools::Itertools;
 use proptest::prelude::*;
 use tamsin_protocol::{
     Attestation, Attested, Claim, ErasureRequest, Holding, RosterDigests, RosterStatus, Work,
+    fingerprint,
 };
 use tamsin_tables::{MemoryDatabase, adopt};
 
@@ -15,7 +16,7 @@ fn accept(erasures: &mut Erasures, log_index: u64, site: SiteId, id: Pseudonym) 
     let (request, count_before) = (ErasureRequest::new(id, 0), erasures.all().len());
     let before = erasures.begin_accepting(&[request])[0];
     erasures.accept(log_index, site, (request, before), false);
-    erasures.end_accepting(count_before);
+    erasures.end_accepting(log_index, count_before);
 }
 
 const SITES: [SiteId; 3] = [SiteId(1), SiteId(2), SiteId(3)];
@@ -101,8 +102,8 @@ fn check(erasures: &Erasures, model: &Model) {
             if model.assigned.contains(&id) {
                 let owed = erasures.owed_listing(site, erasures.index_of(id));
                 assert_eq!(
-                    [owed.listing.1, owed.counted.1],
-                    [RosterStatus::Owed, counted]
+                    (owed.listing.1, owed.counted),
+                    (RosterStatus::Owed, fingerprint((id, counted)))
                 );
             } else {
                 assert_eq!(erasures.listing(site, id), counted);
