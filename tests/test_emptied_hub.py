@@ -1,11 +1,24 @@
 """A hub that has lost its disk, in a federation whose database is worth copying."""
 
 import shutil
+from contextlib import suppress
+from itertools import count
+from pathlib import Path
 
 from federation import eventually
 
 HUBS = ("hub-1", "hub-2", "hub-3")
 LOAD_PATIENTS = 50_000
+# Twice what is worth copying and one save more, since a merge or a save may be under way.
+DATABASE_BYTES = 56 << 20
+
+
+def database_bytes(hub: Path) -> int:
+    total = 0
+    for file in hub.glob("data/state/tables/*"):
+        with suppress(FileNotFoundError):
+            total += file.stat().st_size
+    return total
 
 
 def test_an_emptied_hub_copies_a_database_that_a_second_hub_vouches_for(federation):
@@ -16,7 +29,9 @@ def test_an_emptied_hub_copies_a_database_that_a_second_hub_vouches_for(federati
     net.load("site-1", ["early", "other"])
     net.load("site-2", ["early"])
     net.erase("site-1", ["early"], wait="complete")
-    for first in range(0, 350_000, LOAD_PATIENTS):
+    for first in count(step=LOAD_PATIENTS):
+        if all(database_bytes(net.folder / hub) > DATABASE_BYTES for hub in HUBS):
+            break
         rows = "".join(f"p-{n},1,1,70,{n % 2}\n" for n in range(first, first + LOAD_PATIENTS))
         table = "patient_id,encounter_id,hour,HR,SepsisLabel\n" + rows
         net.persist("site-1", "/v1/records", data=table, headers={"Content-Type": "text/csv"})

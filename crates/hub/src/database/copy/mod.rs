@@ -36,7 +36,7 @@ use digest::{Digest, digest};
 pub(super) use lending::Lender;
 
 /// A smaller database is rebuilt within seconds, and with no need of other hubs.
-const BYTES_MIN: u64 = if cfg!(test) { 0 } else { 32 << 20 };
+const BYTES_MIN: u64 = if cfg!(test) { 0 } else { 16 << 20 };
 /// In the database's folder: the folder of a copy, and a file that exists while that is being checked.
 const DRAFT: &str = "copy";
 const CHECKING: &str = "checking";
