@@ -47,7 +47,7 @@ pub struct Args {
     /// Write no history, and only time the certificates, the storm and the digests in a kept folder
     #[arg(long, value_name = "DIR", exclusive = true)]
     again: Option<PathBuf>,
-    /// Give the history to three hubs that are 40 ms apart on 1 Gbit/s, and only time one that has lost its disk. Needs root, and three times the room
+    /// Only time a hub that has lost its disk, among three that are 40 ms apart on 1 Gbit/s. Needs root
     #[arg(long, conflicts_with = "keep")]
     emptied_hub: bool,
     #[command(flatten)]
