@@ -4,7 +4,7 @@
 An emptied hub repeats that work from its ledger, which took 36 minutes at 60M and wrote 193 GB. All that time the federation is one fault from stopping.
 
 **The choice.** The same rows and the same digests, made with less work on the hub's one leading thread. A rebuild is still a replay, so it needs no new trust.
-[The measurements](../measurements/national-size.md) set the result against each target.
+[The measurements](../measurements/national-size.md) set the result against each target. An emptied hub has since come to [copy a database](catching-up.md).
 
 The figures on this page come from a 32-core machine under a load of 35 to 130, in single runs. Trust their processor time and their bytes, and not their clock.
 "Replay" is `tamsin-lab history --identifiers 10M --requests 600k --batch 1000`. "Filling" is the second million of `scripts/fill-federation.py`, in an earlier form that sent Parquet.
