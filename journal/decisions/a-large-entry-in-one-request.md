@@ -27,6 +27,11 @@ Each release ran twice, alternately, on a machine under a load of 40 to 245, and
 
 We did not find out whether the higher medians of the second row are more than noise.
 
+**On real machines it gained little or nothing.** With 400 hospitals on virtual machines, with tunnels and BBR, dbdcff31 wrote the storm's entry in 0.11 to 0.16 s.
+At 03b4aa3e, which has this change, 0.8 MB took 0.11 to 0.13 s, and the followers began to apply the storm's entry after 0.15 to 0.18 s. The leader's own time for it then included other work.
+So the time there grows by about 75 ms for each megabyte, where the line needs 16. We have not traced that. We suppose that BBR paces a connection that is mostly idle far below the line's rate.
+The other candidate is that one long request is received, logged and passed on in steps that no longer overlap, but on one machine all of that took under 35 ms.
+
 ## Options that we did not build
 
 | option | why not |
