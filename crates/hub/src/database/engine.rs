@@ -7,7 +7,6 @@ use std::fs::{self, File};
 use std::io;
 use std::io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, RwLock, Weak, mpsc};
 
 use lsm_tree::compaction::Leveled;
@@ -26,13 +25,24 @@ const CACHE_BYTES: u64 = if cfg!(test) { 0 } else { 192 << 20 };
 const MERGES_AT_ONCE: bool = cfg!(test);
 /// Each file is synced whole, and the ledger's own syncs may queue behind that.
 const FILE_BYTES: u64 = 32 << 20;
-/// Every read looks into each commit that has not been merged, so a commit waits when there are so many.
+/// Every read looks into each commit that has not been merged, so a leader's commit waits when there are so many.
 const UNMERGED_COMMITS_MAX: usize = 12;
-/// While a hub replays, nobody waits for its reads. It then merges so many commits at a time, into levels
+/// A follower stands still while its commit waits, and one merge can take half a minute. So it waits later.
+const FOLLOWERS_UNMERGED_COMMITS_MAX: usize = 48;
+/// While a hub is behind, nobody waits for its reads. It then merges so many commits at a time, into levels
 /// of so many times the size of the one above, and writes less than half as much. See
 /// journal/decisions/filling-and-rebuilding-a-hub.md.
 const REPLAY_COMMITS_AT_ONCE: u8 = 24;
 const REPLAY_LEVEL_RATIO: f32 = 4.0;
+
+/// What a hub is doing, which decides how soon it merges.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Duty {
+    Leading,
+    Following,
+    /// It has had entries left to apply for seconds, or since its start.
+    Replaying,
+}
 
 pub(super) struct Engine {
     shared: Arc<Shared>,
@@ -45,7 +55,7 @@ struct Shared {
     commits: SequenceNumberCounter,
     /// The snapshot of the last commit.
     newest: Mutex<Arc<TreeSnapshot>>,
-    is_replaying: AtomicBool,
+    duty: Mutex<Duty>,
     /// Held for each merge.
     merging: Mutex<()>,
     /// Shared by all who write files that are not listed yet.
@@ -143,7 +153,7 @@ impl Engine {
             tree,
             commits,
             newest: Mutex::new(newest),
-            is_replaying: AtomicBool::new(false),
+            duty: Mutex::new(Duty::Following),
             merging: Mutex::default(),
             folder,
         });
@@ -171,9 +181,10 @@ impl Engine {
         Viewer(Arc::downgrade(&self.shared))
     }
 
-    /// Says whether the hub is far behind its ledger. Once it is not, the merges that were put off follow.
-    pub(super) fn set_replaying(&self, is_replaying: bool) {
-        if self.shared.is_replaying.swap(is_replaying, Relaxed) && !is_replaying {
+    /// Once the hub no longer replays, the merges that were put off follow.
+    pub(super) fn set_duty(&self, duty: Duty) {
+        let before = std::mem::replace(&mut *locked(&self.shared.duty), duty);
+        if before == Duty::Replaying && duty != before {
             self.have_merged();
         }
     }
@@ -193,9 +204,9 @@ impl Engine {
             folder,
             ..
         } = &*self.shared;
-        let unmerged_max = match self.shared.is_replaying.load(Relaxed) {
-            true => 2 * usize::from(REPLAY_COMMITS_AT_ONCE),
-            false => UNMERGED_COMMITS_MAX,
+        let unmerged_max = match *locked(&self.shared.duty) {
+            Duty::Leading => UNMERGED_COMMITS_MAX,
+            Duty::Following | Duty::Replaying => FOLLOWERS_UNMERGED_COMMITS_MAX,
         };
         while self.unmerged_commits() >= unmerged_max && self.shared.merge()? {}
         self.shared.write_files(|| {
@@ -233,7 +244,7 @@ impl Shared {
         let _merging = locked(&self.merging);
         let before = self.tree.current_version().id();
         let mut strategy = Leveled::default().with_table_target_size(FILE_BYTES);
-        if self.is_replaying.load(Relaxed) {
+        if *locked(&self.duty) == Duty::Replaying {
             strategy = strategy
                 .with_l0_threshold(REPLAY_COMMITS_AT_ONCE)
                 .with_level_ratio_policy(vec![REPLAY_LEVEL_RATIO]);
@@ -283,5 +294,30 @@ impl Batch for NewFiles<'_> {
             None => self.0.write_tombstone(key),
         };
         written.map_err(into_io_error)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_followers_commit_does_not_wait_for_merges_as_soon_as_a_leaders() {
+        let dir = tempfile::tempdir().unwrap();
+        let engine = Engine::create(dir.path()).unwrap();
+        // How many commits are unmerged when the next one gets its turn.
+        let commit = |duty| {
+            *locked(&engine.shared.duty) = duty;
+            let mut unmerged = 0;
+            let written = engine.commit(|batch| {
+                unmerged = engine.unmerged_commits();
+                *locked(&engine.shared.duty) = Duty::Replaying;
+                batch.put(b"key", Some(b"value"))
+            });
+            written.map(|()| unmerged).unwrap()
+        };
+        while commit(Duty::Replaying) < UNMERGED_COMMITS_MAX {}
+        assert!(commit(Duty::Following) > UNMERGED_COMMITS_MAX);
+        assert!(commit(Duty::Leading) < UNMERGED_COMMITS_MAX);
     }
 }

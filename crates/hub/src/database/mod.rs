@@ -21,6 +21,7 @@ use std::time::Instant;
 
 use copy::Lender;
 pub(crate) use copy::copy;
+pub(crate) use engine::Duty;
 use engine::Engine;
 use schedule::Schedule;
 use serde::{Deserialize, Serialize};
@@ -158,7 +159,7 @@ impl Database {
         &mut self,
         owner: &mut O,
         state_of: fn(&O) -> &State,
-        is_replaying: bool,
+        duty: Duty,
     ) {
         if self.saving.as_ref().is_some_and(JoinHandle::is_finished)
             && let Err(error) = self.end_save(owner)
@@ -172,8 +173,8 @@ impl Database {
                 .spawn(Arc::clone(&self.lender).answer_all(calls));
         }
         if let Some(engine) = &self.engine {
-            engine.set_replaying(is_replaying);
-            if !is_replaying {
+            engine.set_duty(duty);
+            if duty != Duty::Replaying {
                 self.lender.offer(engine.viewer());
             }
         }

@@ -231,7 +231,11 @@ async fn long_enrolments_that_threads_share_add_up_as_they_do_in_memory() {
 #[tokio::test]
 async fn merges_that_a_replay_has_put_off_follow_it_and_change_no_answer() {
     let mut rig = Rig::saved(0, 1).await;
-    rig.database.engine.as_ref().unwrap().set_replaying(true);
+    rig.database
+        .engine
+        .as_ref()
+        .unwrap()
+        .set_duty(Duty::Replaying);
     for _ in 0..20 {
         rig.write_entry().await;
         rig.save(FORMAT);
@@ -239,7 +243,7 @@ async fn merges_that_a_replay_has_put_off_follow_it_and_change_no_answer() {
     let engine = rig.database.engine.as_ref().unwrap();
     assert!(engine.unmerged_commits() >= 20);
     assert!(answers(&rig.state, 0) == answers(&rig.in_memory, 0));
-    engine.set_replaying(false);
+    engine.set_duty(Duty::Following);
     assert_eq!(engine.unmerged_commits(), 0);
     assert!(answers(&rig.state, 0) == answers(&rig.in_memory, 0));
 }

@@ -30,7 +30,7 @@ use tokio::time::{sleep, timeout};
 
 use super::engine::empty;
 use super::snapshot::Folder;
-use super::{Database, FORMAT, StoredState, folder};
+use super::{Database, Duty, FORMAT, StoredState, folder};
 use crate::ledger_io::persist;
 use digest::{Digest, digest};
 pub(super) use lending::Lender;
@@ -174,7 +174,7 @@ fn digest_at(ledger: &Arc<dyn Ledger>, draft: &Path, log_index: LogIndex) -> io:
     if first > log_index || ledger.fingerprint(first).ok() != Some(found.fingerprint) {
         return Err(io::Error::other("it was made from other entries"));
     }
-    found.engine.set_replaying(true);
+    found.engine.set_duty(Duty::Replaying);
     let mut database = Database::new(draft.into(), Arc::clone(ledger));
     let mut state = database.resume(found);
     for next in first + 1..=log_index {
