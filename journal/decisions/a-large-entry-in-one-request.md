@@ -49,4 +49,5 @@ The other candidate is that one long request is received, logged and passed on i
 ## A change of leader
 
 We changed nothing there. Of its 0.9 to 1.7 s, one second is the wait that [lets a leader outlast a busy machine](../measurements/a-change-of-leader.md), and etcd's election runs beside it.
-The new leader then waits about 0.2 s until a majority's archives have its claim. At 400 hospitals their hellos take longer than that, and travel meanwhile.
+The new leader then waits until a majority's archives have its claim. We took that for 0.2 s, hidden behind the sites' hellos. In one run at 400 hospitals it took 0.4 s, and the hellos need only 0.13 s of the line.
+A follower has to read the claim, sync its archive and write its status through etcd, and the leader has to read that status between two touches. Asking the follower [on a line of the hubs' own](catching-up.md#1-the-line-between-hubs) would take one round trip and one sync. We have not built that.
