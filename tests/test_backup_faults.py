@@ -427,9 +427,10 @@ def test_no_backup_has_a_standby_and_a_restore_says_so(with_standby, shelf) -> N
     assert not standby_answers(net)
 
 
-@pytest.mark.parametrize(("is_erased", "has_data"), [(True, True), (True, False), (False, True), (False, False)])
+@pytest.mark.parametrize("is_erased", [True, False])
+@pytest.mark.parametrize("left_out", [(), ("data",), ("data", "standby-stamp")], ids=len)
 def test_the_standby_of_a_copied_folder_is_silent_until_a_hub_clears_it(
-    with_standby, shelf, is_erased, has_data
+    with_standby, shelf, is_erased, left_out
 ) -> None:
     net, patient = with_standby
     net.kill(SITE)
@@ -438,7 +439,7 @@ def test_the_standby_of_a_copied_folder_is_silent_until_a_hub_clears_it(
         net.erase("site-2", [patient], "complete")
     net.kill(HUB)
     shutil.rmtree(folder)
-    shutil.copytree(shelf / SITE, folder, ignore=None if has_data else shutil.ignore_patterns("data"))
+    shutil.copytree(shelf / SITE, folder, ignore=shutil.ignore_patterns(*left_out))
     net.witness(SITE).unlink()
     for _ in ("first start", "restart"):
         assert not standby_answers(net.start(SITE))

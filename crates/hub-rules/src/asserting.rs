@@ -9,7 +9,7 @@ use tamsin_protocol::{
 };
 use tamsin_state::ends;
 
-use super::chart_versions::{admit, dispute_corrected, traits_after_erasure};
+use super::chart_versions::{admit, dispute_corrected, still_misdated, traits_after_erasure};
 use super::entry_builder::{EntryBuilder, LinkReply};
 use super::limited_linking::Sender;
 use super::linking::Attempt;
@@ -136,6 +136,8 @@ impl<'a> EntryBuilder<'a> {
             // A ledger in doubt may have lost a word to the contrary, which must not come out as the last.
             if !is_repeat || self.state.is_in_doubt() {
                 reply.withdraws |= before.is_some() && !is_repeat;
+                let own = before.filter(|_| number == chart);
+                let new = own.map_or(new, |own| still_misdated(&own, new, self.wall_ms));
                 let (ends, remark) = (ends(chart, number), Remark::Evidence(new));
                 attempt.note(PairRemark { ends, remark });
             }

@@ -3,7 +3,8 @@
 //! Only the times that the hospital states order them, and never a hub's clock. A version that
 //! cannot be shown to be later than a dated one may be an old file that is sent again. It may therefore
 //! take numbers and merges away, which only ever turns an erasure into a draft, but brings none back.
-//! The same goes for one that seems older than a version whose time had not come when it arrived.
+//! The same goes for one that seems older than a version whose time had not come when it arrived,
+//! and such a one adds no number or merge either.
 
 use std::collections::BTreeMap;
 
@@ -50,27 +51,40 @@ pub(super) fn admit(
         }
         return Some(admitted);
     };
-    let is_ahead_of = |time_ms: u64| {
-        let is_ahead = |updated_s| u64::from(updated_s) * 1_000 > time_ms + CLOCK_SLACK_MS;
-        known.updated_s.is_some_and(is_ahead)
-    };
-    let is_misdated = is_ahead_of(wall_ms.min(known.position.time_ms()));
-    if new.updated_s.is_some() && new.updated_s < known.updated_s && !is_misdated {
-        return None;
+    if new.updated_s.is_some() && new.updated_s < known.updated_s {
+        if !is_misdated(known, wall_ms) {
+            return None;
+        }
+        let is_new = |other: &&mut Asserted| !earlier.contains_key(&other.identifier.pseudonym);
+        for other in admitted.others.iter_mut().filter(is_new) {
+            other.relation = Relation::Former;
+        }
     }
-    // A change of the traits gets a new position, which would no longer show that the time was wrong.
-    let disputes_gains = is_misdated && !is_ahead_of(wall_ms) && !is_erased;
     admitted.updated_s = known.updated_s;
     for asserted in std::iter::once(&mut admitted.chart).chain(&mut admitted.others) {
         let before = earlier.get(&asserted.identifier.pseudonym);
         keep_traits(asserted, before, new, known, is_erased);
-        for (tag, known) in asserted.traits.0.iter_mut().zip(known.traits.0) {
-            if disputes_gains && known.is_none() {
-                *tag = tag.and(Some(Traits::disputed(chart)));
-            }
-        }
     }
     Some(admitted)
+}
+
+/// The first time that was too far ahead of the hub's clock when `evidence` was noted.
+fn too_late_s(evidence: &Evidence, wall_ms: u64) -> u64 {
+    (wall_ms.min(evidence.position.time_ms()) + CLOCK_SLACK_MS) / 1_000 + 1
+}
+
+fn is_misdated(evidence: &Evidence, wall_ms: u64) -> bool {
+    evidence.updated_s.map(u64::from) >= Some(too_late_s(evidence, wall_ms))
+}
+
+/// `new` as it is noted in place of `before`. If it keeps a wrong time, that stays ahead of its new position.
+pub(super) fn still_misdated(before: &Evidence, new: Evidence, wall_ms: u64) -> Evidence {
+    let is_kept = new.updated_s == before.updated_s && is_misdated(before, wall_ms);
+    let ahead_s = u32::try_from(too_late_s(&new, wall_ms)).ok();
+    Evidence {
+        updated_s: new.updated_s.max(ahead_s.filter(|_| is_kept)),
+        ..new
+    }
 }
 
 /// Either of two versions that cannot be ordered may be right about a sex or a date of birth. Where

@@ -45,8 +45,10 @@ pub(crate) struct Chronicle {
     is_checked: bool,
     /// Whether the last mark that the ledger showed was stale.
     was_stale: bool,
-    /// How far this site's clock was last seen to be ahead of the ledger's.
-    lead_ms: i64,
+    /// The furthest that this run has seen the site's clock ahead of the ledger's.
+    lead_ms: u64,
+    /// The latest time of any line.
+    latest_ms: u64,
 }
 
 impl Chronicle {
@@ -91,7 +93,7 @@ impl Chronicle {
         } else if !self.is_running
             && (self.unchecked_runs.is_empty() || event.action == Action::Started)
         {
-            self.unchecked_runs.push(event.at);
+            self.begin_run(event);
         }
         self.opened.has_lines = true;
         self.opened.earlier_lines += u64::from(!event.is_logged);
@@ -101,12 +103,22 @@ impl Chronicle {
     /// Takes in an event that this process has written.
     pub(crate) fn append(&mut self, event: &Event) {
         if !std::mem::replace(&mut self.is_running, true) {
-            self.unchecked_runs.push(event.at);
+            self.begin_run(event);
         }
         self.apply(event);
     }
 
+    /// A run begins after all earlier lines, even if the clock was put back in between.
+    fn begin_run(&mut self, first: &Event) {
+        (self.unchecked_runs).push(first.at.max(Timestamp(self.latest_ms + 1)));
+    }
+
+    fn note_lead(&mut self, lead_ms: i64) {
+        self.lead_ms = self.lead_ms.max(lead_ms.try_into().unwrap_or(0));
+    }
+
     fn apply(&mut self, event: &Event) {
+        self.latest_ms = self.latest_ms.max(event.at.0);
         if let (Action::Gap, Some(since), 1..) = (event.action, event.since, event.count) {
             let last = (event.witnessed).map_or(event.at.0 as i64 * 1000, |mark| mark.last_id);
             self.counted_in_gaps.push(since.0 as i64 * 1000..=last);
@@ -251,7 +263,7 @@ impl Office {
     pub fn may_be_repeat(&self, id: Pseudonym, accepted: Timestamp, asked: Timestamp) -> bool {
         let is_of_a_later_run = || {
             let chronicle = lock(&self.chronicle);
-            let accepted = Timestamp(accepted.0.saturating_add_signed(chronicle.lead_ms));
+            let accepted = Timestamp(accepted.0 + chronicle.lead_ms);
             (chronicle.runs_after(accepted)).is_some_and(|began| began <= asked)
         };
         asked > accepted && (self.may_lack_request(id, accepted) || is_of_a_later_run())
@@ -267,7 +279,7 @@ impl Office {
         label: impl Fn(SiteId) -> String,
         tag_of: impl Fn(&str) -> Tag,
     ) -> Vec<Event> {
-        lock(&self.chronicle).lead_ms = lead_ms;
+        lock(&self.chronicle).note_lead(lead_ms);
         let mut lines = BTreeMap::<_, Vec<Pseudonym>>::new();
         let held = items
             .iter()

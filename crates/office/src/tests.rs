@@ -198,3 +198,41 @@ fn a_long_list_is_attributed_alike_whenever_and_whether_it_is_indexed() {
         }
     }
 }
+
+#[test]
+fn a_request_stays_the_cause_once_a_fast_clock_is_put_right() {
+    let (patient, accepted) = (Pseudonym([1; 16]), Timestamp::now());
+    let asked = Timestamp(accepted.0 + 600_000);
+    let folder = tempfile::tempdir().unwrap();
+    let open = || Office::open(&[folder.path().into()], Owner::of(&[1; 32]), None).unwrap();
+    let lines = |office: &Office, lead_ms| {
+        let item = TrailItem {
+            pseudonym: patient,
+            asked_at: SiteId(1),
+            accepted_ms: accepted.0 - 1,
+            is_held: false,
+            is_asked: true,
+            erased_with: None,
+            requester: None,
+        };
+        let label = |_| String::new();
+        office.lines_for(SiteId(1), &[item], lead_ms, label, |_| Tag::default())
+    };
+    let mut replicas = Replicas::open(&[folder.path().into()], Owner::of(&[1; 32]), |_, _| {});
+    let request = Event::new(Action::ErasureRequested, "ann").about(vec![patient]);
+    let request = Event {
+        at: asked,
+        ..request
+    };
+    replicas.push(request, Urgency::Awaited);
+    replicas.write().unwrap();
+    drop(replicas);
+    let office = open();
+    office.note(Event::anonymous(Action::Started));
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_time()
+        .build();
+    runtime.unwrap().block_on(office.sync()).unwrap();
+    assert!(lines(&office, 0).is_empty());
+    assert!(!office.may_be_repeat(patient, Timestamp(accepted.0 - 1), asked));
+}

@@ -135,3 +135,29 @@ fn a_correction_counts_if_it_is_sent_only_once_a_fast_clocks_time_has_come() {
         assert_eq!(script.fates()[0], [10]);
     }
 }
+
+#[test]
+fn a_version_that_may_be_older_than_a_misdated_one_adds_no_number() {
+    for wall_ahead_ms in [0, 7_200_000] {
+        let mut script = after(&[(Some(3_600), 50, &[2])]);
+        script.wall_ahead_ms = wall_ahead_ms;
+        script.version(2, 1, assertion(20, 50, &[1], Relation::Number));
+        script.call(1, Call::erase([id(10)]));
+        assert_eq!(script.fates()[0], [10]);
+    }
+}
+
+#[test]
+fn a_wrong_time_is_not_forgotten_when_the_chart_is_noted_again() {
+    let chart = |born, number| Assertion {
+        updated_s: Some(3_600),
+        ..assertion(20, born, &[number], Relation::Number)
+    };
+    let mut script = after(&[]);
+    script.send_chart(chart(50, 1), true);
+    script.wall_ahead_ms = 7_200_000;
+    script.send_chart(chart(50, 1), false);
+    script.version(2, 1_800, assertion(20, 90, &[2], Relation::Number));
+    script.call(1, Call::erase([id(10)]));
+    assert_eq!(script.fates()[0], [10]);
+}

@@ -17,7 +17,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use arc_swap::{ArcSwap, ArcSwapOption};
-use tamsin_ledger::{has_copied_stamp, stamp_as_current};
+use tamsin_ledger::{has_copied_stamp, is_stamped_current, revoke_stamp, stamp_as_current};
 use tamsin_node::Stamp;
 use tamsin_protocol::{Digest, Pseudonym};
 use tamsin_records::{Batch, Row, Stay};
@@ -41,8 +41,11 @@ const STAMP_FOLDER: &str = "standby-stamp";
 /// start takes the stamp from the data folder.
 pub(crate) fn note_if_copied(folder: &Path, data_dir: &Path) -> bool {
     let may_exist = |name| tamsin_files::exists(&folder.join(name)).unwrap_or(true);
-    let has_copied = has_copied_stamp(data_dir) || has_copied_stamp(&folder.join(STAMP_FOLDER));
-    let is_copy = has_copied && may_exist(MODEL_FILE);
+    let stamped = folder.join(STAMP_FOLDER);
+    // Earlier releases left no stamp there, so the data may vouch for a folder that has none.
+    let has_run = tamsin_files::exists(&data_dir.join(crate::log_format::FOLDER)).unwrap_or(false);
+    let is_own = is_stamped_current(&stamped) || (has_run && !has_copied_stamp(&stamped));
+    let is_copy = (!is_own || has_copied_stamp(data_dir)) && may_exist(MODEL_FILE);
     if is_copy && let Err(error) = tamsin_files::mark(&folder.join(UNCHECKED_MARK)) {
         tracing::warn!(%error, "cannot note that the standby model is unchecked");
     }
@@ -50,10 +53,14 @@ pub(crate) fn note_if_copied(folder: &Path, data_dir: &Path) -> bool {
 }
 
 /// Has every earlier copy of the site's folder show that it is one, even if it is written over this.
-fn stamp(folder: &Path) {
+fn stamp(folder: &Path, has_standby: bool) {
     let folder = folder.join(STAMP_FOLDER);
     _ = std::fs::create_dir(&folder);
-    if let Err(error) = stamp_as_current(&folder) {
+    let stamped = match has_standby {
+        true => stamp_as_current(&folder),
+        false => revoke_stamp(&folder),
+    };
+    if let Err(error) = stamped {
         tracing::warn!(%error, "cannot stamp the standby model, so a copy of it may go unnoticed");
     }
 }
@@ -138,7 +145,7 @@ impl Post {
             }
             let version = |standby: &Option<Arc<Standby>>| standby.as_deref().map(Standby::version);
             if version(standby) != version(&self.known()) {
-                stamp(folder);
+                stamp(folder, standby.is_some());
             }
             self.last_sound.store(Some(Arc::new(standby.clone())));
         }
