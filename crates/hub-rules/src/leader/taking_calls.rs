@@ -3,7 +3,8 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use tamsin_protocol::{CALL_PATIENTS_MAX, Call, Event, Reply, SiteId};
+use tamsin_protocol::{CALL_PATIENTS_MAX, Call, Event, Millis, Reply, SiteId};
+use tamsin_state::State;
 
 use super::LeaderState;
 use crate::call_queue::Waiting;
@@ -17,6 +18,9 @@ use crate::work::{Budget, Lane, Work, work_of_attestation};
 /// at once, and not when its time is up. A hospital's own lists count twice, so that it cannot fill the line.
 const LISTS_AHEAD_MAX: usize = 16;
 
+/// Long work waits this long at most for keepers that are behind, since they may be down.
+const KEEPERS_WAIT_MS: Millis = 4_000;
+
 /// What one step leaves for the next to go by.
 #[derive(Default)]
 pub(super) struct Intake {
@@ -26,6 +30,8 @@ pub(super) struct Intake {
     was_long: bool,
     /// Whether its attestations left no room for a long call.
     owes_long_call: bool,
+    /// When the last entry with much work of either kind was built.
+    was_busy_at: Option<Millis>,
 }
 
 /// One pass over the waiting calls.
@@ -98,6 +104,15 @@ impl LeaderState {
         work.sum::<Work>() >= LISTS_AHEAD_MAX * CALL_PATIENTS_MAX
     }
 
+    /// Whether long work must wait, because the keepers lack the copies of more than so many `steps`. Every
+    /// acknowledgement waits for all earlier copies, so running further ahead would only make all of them late.
+    fn is_ahead_of_keepers(&self, state: &State, now: Millis, steps: usize) -> bool {
+        let is_recent = |at| now < at + KEEPERS_WAIT_MS;
+        self.intake.was_busy_at.is_some_and(is_recent)
+            && self.is_trusted(state)
+            && self.keeping.unsaved(state) > steps * self.budget.step
+    }
+
     /// Takes attestations up to `limit_bytes`, and returns their work. They take turns with long calls.
     pub(super) fn add_attestations(
         &mut self,
@@ -105,6 +120,7 @@ impl LeaderState {
         limit_bytes: usize,
     ) -> Work {
         let limit = match self.intake.owes_long_call {
+            _ if self.is_ahead_of_keepers(entry.state, entry.now, 2) => 0,
             true => self.budget.short_call,
             false => self.budget.step,
         };
@@ -131,11 +147,15 @@ impl LeaderState {
             ..Round::of(self.budget, Lane::Long)
         };
         // An erasure that has waited for one long step does not wait for a second.
-        if !(self.intake.was_long && short.has_erasure) {
+        let gives_way = self.intake.was_long && short.has_erasure;
+        if !gives_way && !self.is_ahead_of_keepers(entry.state, entry.now, 1) {
             self.take_calls(entry, &mut long, &mut bytes);
             self.intake.owes_long_call = long.is_full && long.spent == attested;
         }
         self.intake.was_long = long.spent - attested > self.budget.step / 2;
+        if long.spent > self.budget.step / 2 {
+            self.intake.was_busy_at = Some(entry.now);
+        }
         // Nor does it wait for the turn of its own hospital's load, which it may not pass.
         let mut ahead = Round {
             is_for_erasures: true,

@@ -330,6 +330,11 @@ impl Keeping {
         self.kept.reach.requests >= state.reach().requests
     }
 
+    /// How many changes a quorum has yet to save a copy of.
+    pub(crate) fn unsaved(&self, state: &State) -> usize {
+        (state.reach().changes()).saturating_sub(self.kept.reach.changes())
+    }
+
     /// The size of the newest head that a quorum has saved.
     pub(crate) fn kept_size(&self) -> LogIndex {
         self.kept.size

@@ -32,6 +32,10 @@ fn list(number: usize) -> Call {
 fn next_requests(script: &mut Script) -> Vec<(u16, usize)> {
     script.entries.clear();
     assert!(script.write_once());
+    requests(script)
+}
+
+fn requests(script: &Script) -> Vec<(u16, usize)> {
     let events = script.entries.iter().flat_map(|entry| &entry.events);
     Vec::from_iter(events.filter_map(|event| match event {
         Event::Erase { site, requests, .. } => Some((site.0, requests.len())),
@@ -104,10 +108,33 @@ fn hospitals_take_turns_with_their_lists_and_single_erasures_go_between_them() {
     // A hospital that asks for less waits less.
     let lesser = Call::erase(patients(3 * long..3 * long + 2_000));
     send(&mut script, 3, 0, lesser);
-    let mut order = [next_requests(&mut script), next_requests(&mut script)].concat();
+    script.entries.clear();
+    script.write_all();
+    let mut order = requests(&script);
     assert_eq!(order.pop(), Some((1, long)));
     order.sort_unstable();
     assert_eq!(order, [(2, long), (3, 2_000)]);
+}
+
+#[test]
+fn lists_wait_for_keepers_that_are_behind_but_not_for_ever_and_single_erasures_do_not() {
+    let (mut script, sites) = (Script::founded(3), [1, 2, 3]);
+    let lists_taken =
+        |script: &Script| script.hub.state().erasures().all().len() / CALL_PATIENTS_MAX;
+    script.stalled.extend(sites);
+    (0..4).for_each(|number| send(&mut script, 1, 0, list(number)));
+    script.write_all();
+    script.pass(1_000, &sites);
+    script.erase();
+    assert_eq!(lists_taken(&script), 1);
+    script.pass(3_000, &sites);
+    assert_eq!(lists_taken(&script), 2);
+
+    script.stalled.clear();
+    sites.iter().for_each(|&site| script.hello(site, 0, None));
+    (4..7).for_each(|number| send(&mut script, 1, 0, list(number)));
+    script.write_all();
+    assert_eq!(lists_taken(&script), 5);
 }
 
 #[test]
