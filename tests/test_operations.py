@@ -144,6 +144,7 @@ def test_metrics_feed_every_alert_and_follow_a_failure(federation):
         site
     ) | set(hub)
     assert (site["tamsin_records"], site["tamsin_hubs_voting"], hub["tamsin_leading"]) == (8, 1, 1)
+    assert hub["tamsin_longest_step_seconds"] > 0
     eventually(lambda: all(net.call(node, "/readyz").ok for node in net.nodes))
 
     net.kill("site-2")

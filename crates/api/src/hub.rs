@@ -92,6 +92,11 @@ async fn scrape(State(watched): Watched) -> Result<Scrape> {
     if let Some(keepers) = &health.keepers {
         scrape.keepers(keepers);
     }
+    scrape.real_gauge(
+        "longest_step_seconds",
+        "The longest time in the last minute or two for which this hub was too busy to hear a site",
+        health.longest_step.as_secs_f64(),
+    );
     scrape.lagging_sites(&health.lagging_sites);
     Ok(scrape)
 }

@@ -43,6 +43,8 @@ pub struct Health {
     pub keepers: Option<Keepers>,
     /// The hospitals that are not keeping up. Only a leader knows of any.
     pub lagging_sites: Vec<SiteId>,
+    /// The longest that one step of its rules has taken in the last minute or two.
+    pub longest_step: Duration,
 }
 
 /// Where the driver posts its health. Anybody may ask for that, so asking costs the driver nothing.
@@ -69,6 +71,7 @@ impl Bulletin {
         caught_up: bool,
         freshness: &Freshness,
         lagging_sites: &[SiteId],
+        longest_step: Duration,
     ) {
         let (at, last) = (Instant::now(), self.posted().clone());
         let (backlog, recount_at) = match last {
@@ -95,6 +98,7 @@ impl Bulletin {
             backlog,
             keepers: rules.keepers(clock::now()),
             lagging_sites: lagging_sites.to_vec(),
+            longest_step,
         };
         *self.posted() = Some(Posted {
             health,

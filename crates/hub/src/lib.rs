@@ -14,6 +14,7 @@ mod health;
 mod input;
 mod ledger_io;
 mod links;
+mod long_steps;
 mod peer;
 mod prover;
 mod pulse;
