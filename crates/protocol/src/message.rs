@@ -65,6 +65,9 @@ pub enum ToHub {
     Apply(Application),
     /// The site has its copies on disk up to here, and asks for the next [`ToSite::Page`].
     Kept(Option<Bookmark>),
+    /// Ahead of a session's first [`Self::Kept`]: how many unsaved pages the site has room for, and which
+    /// erasures' sealed ids it remembers. Until then it has room for one, and remembers nothing.
+    RoomForPages(u8, crate::KnownPlaces),
     /// These runs of the site will never answer a prediction again, so nothing need wait for their
     /// leases. If the sender's own run is among them, this is its last message.
     Ended(Vec<u64>),
@@ -89,12 +92,14 @@ pub enum ToHub {
     MemberReport(MemberReport),
     /// The site's [standing](Hello::trail) has changed.
     Trail(TrailStanding),
-    /// To a hub that does not lead, the cover of an [`Self::Offer`], for other sites to collect.
+    /// To each hub, the cover of an [`Self::Offer`], for other sites to collect. They need not know its
+    /// digest if it is marked for a [round](ToSite::Round).
     Shelve {
         applied: LogIndex,
+        round: Option<LogIndex>,
         cover: ShelvedCover,
     },
-    /// Asks such a hub for covers that a version has listed.
+    /// Asks a hub for covers from its shelf.
     Collect(WantedCovers),
     /// In place of [`Self::Received`]: the site has given up the version at this log index, since it could
     /// collect only the covers with these digests.
@@ -134,7 +139,7 @@ impl ToHub {
                 true
             }
             Self::Unexplained(_) | Self::ExpectsStays(_) | Self::MemberReport(_) => true,
-            Self::Trail(_) | Self::GiveUp(_) => true,
+            Self::Trail(_) | Self::GiveUp(_) | Self::RoomForPages(..) => true,
             Self::Shelve { .. } | Self::Collect(_) | Self::Missed { .. } => true,
             Self::Holds(_) | Self::Received(_) | Self::Fetch(_) | Self::Pieces(_) => true,
             Self::Ping | Self::Ask { .. } | Self::Renew { .. } | Self::Keys(_) | Self::Call(..) => {
@@ -442,8 +447,12 @@ pub enum ToSite {
     /// The receipts for those requests of a [`Call::Erase`] that took no other identifier along.
     Stubs(CallId, Vec<crate::ListStub>),
     /// Answers [`ToHub::Kept`], once there is news. If the page `replaces_all`, the site is no keeper,
-    /// and drops the copies that it has.
-    Page { page: Box<Page>, replaces_all: bool },
+    /// and drops the copies that it has. Each batch of copies may have an omission to be filled in.
+    Page {
+        page: Box<Page>,
+        replaces_all: bool,
+        omissions: Vec<crate::Omission>,
+    },
     /// The ledger has the site's word that it has retrained: the [`Attestation`] with this root.
     Attested(Hash),
     /// Other hospitals' sender keys, as far as the next version needs new ones. A hospital that
@@ -507,8 +516,15 @@ pub enum ToSite {
     AwaitingConsent,
     /// For the rest of the session, the site is to [shelve](ToHub::Shelve) its covers.
     UseShelves,
-    /// Answers [`ToHub::Collect`] with as many as the hub has.
-    Covers(Vec<ShelvedCover>),
+    /// Answers [`ToHub::Collect`] with those that the hub has, each with its maker.
+    Covers(Vec<(SiteId, ShelvedCover)>),
+    /// A version will soon have new covers of these hospitals, which are in order. Each is to mark its first
+    /// clean one for the round with this log index, and every site may collect those. As of the head last sent,
+    /// none of their slots is clean of a later erasure.
+    Round {
+        log_index: LogIndex,
+        holders: Arc<[SiteId]>,
+    },
 }
 
 impl ToSite {

@@ -10,13 +10,16 @@ use tamsin_protocol::{
 };
 use tamsin_transparency::{Growth, Hash, Head};
 
+use super::ahead::Ahead;
 use super::collecting::{Collected, Collecting};
 use super::core::Core;
 use super::holdings::CatchUp;
 use super::interface::{Disk, Output, Recalled, Trouble, Verdict};
-use super::recovery::{History, Restoring};
+use super::recovery::{Fetching, History, Restoring};
 use super::reports::StatedLoss;
 use super::reprieves::Reprieves;
+use super::shelves::Source;
+use super::shelving::Shelving;
 
 /// How long a purge waits for its retraining, so that one signature can cover both. A learner that
 /// subtracts needs a few milliseconds.
@@ -44,8 +47,7 @@ pub(super) struct Session {
     removed: bool,
     halted: bool,
     restoring: Option<Restoring>,
-    /// Whether it has asked for a page of copies, and not got it yet.
-    awaits_page: bool,
+    fetching: Fetching,
     /// Why the hub withholds its lease, if it has said so. Requests are sent all the same.
     pub(super) lease_trouble: Option<Trouble>,
     /// Set once the hub has refused holdings that this session counts as confirmed, which only a
@@ -66,8 +68,7 @@ pub(super) struct Session {
     batches: VecDeque<(u64, LogIndex)>,
     reprieves: Reprieves,
     losses: StatedLoss,
-    /// Whether the leader has asked it to leave its covers with the other hubs.
-    is_shelving: bool,
+    shelving: Shelving,
     pub(super) collecting: Collecting,
     unsent_offer: Option<(u64, Arc<Contribution>)>,
     /// Purges whose retraining may yet overtake them, oldest first, and when each is due.
@@ -108,7 +109,7 @@ impl Session {
             removed,
             halted,
             restoring: None,
-            awaits_page: false,
+            fetching: Fetching::default(),
             lease_trouble: None,
             ends_at: None,
             enrolment: None,
@@ -119,7 +120,7 @@ impl Session {
             batches: VecDeque::new(),
             reprieves: Reprieves::default(),
             losses: StatedLoss::default(),
-            is_shelving: false,
+            shelving: Shelving::default(),
             collecting: Collecting::default(),
             unsent_offer: None,
             unsent_purges: VecDeque::new(),
@@ -133,6 +134,7 @@ impl Session {
         core.trouble = None;
         core.exchange.begin_session();
         core.versions.begin_session();
+        core.shelves.end_session();
         core.outputs.extend([
             Output::Follow(plans),
             Output::AttestedEarlier(catch_up.attested),
@@ -180,7 +182,8 @@ impl Session {
                 return self.history.extend(core, head, &proof);
             }
             ToSite::Grant { .. } | ToSite::Keys(_) | ToSite::Version { .. } if self.removed => {}
-            ToSite::Pieces(_) | ToSite::MemberReports(_) if self.removed => {}
+            ToSite::Pieces(_) | ToSite::MemberReports(_) | ToSite::Round { .. } if self.removed => {
+            }
             // Only the site knows whether its disk is fit to serve, and it says so by asking.
             ToSite::Grant { asked_at, .. } if Some(asked_at) > self.asked_at => return Err(None),
             ToSite::Grant {
@@ -240,17 +243,13 @@ impl Session {
                 }
             }
             ToSite::Stubs(call, stubs) => return core.save_stubs(call, &stubs),
-            ToSite::Page { .. } if !self.awaits_page => return Err(None),
-            ToSite::Page { page, replaces_all } => {
-                (self.awaits_page, core.next_page_at) = (false, None);
-                // The copies may be gone even if the page is never saved.
-                core.memory.bookmark.take_if(|_| replaces_all);
-                let head = self.history.head;
-                core.outputs.push(Output::Keep {
-                    head,
-                    page,
-                    replaces_all,
-                });
+            ToSite::Page {
+                page,
+                replaces_all,
+                omissions,
+            } => {
+                (self.fetching).receive(core, page, replaces_all, &omissions)?;
+                self.fetching.advance(core, now, self.history.head);
             }
             ToSite::Attested(root) => {
                 let pseudonyms = self.attesting.remove(&root).unwrap_or_default();
@@ -275,11 +274,20 @@ impl Session {
                 if self.collecting.is_waiting() {
                     return Err(None);
                 }
-                let (own, shelves) = (core.settings.incarnation.site, &mut core.shelves);
-                (self.collecting).begin(now, own, version, shelves, &mut core.outputs);
+                (self.collecting).begin(now, version, core.shelves.ahead.as_ref());
                 return self.take_collected(core, now);
             }
-            ToSite::UseShelves => self.is_shelving = true,
+            ToSite::UseShelves => {
+                core.shelves.link(Source::Leader);
+                self.shelving.begin(core);
+            }
+            ToSite::Round { log_index, holders } => {
+                if holders.contains(&core.settings.incarnation.site) {
+                    self.shelving.join(core, log_index, self.last_erasure());
+                }
+                let (before, size) = (core.shelves.ahead.take(), self.head().size);
+                core.shelves.ahead = Some(Ahead::follow(before, now, (log_index, size), &holders));
+            }
             ToSite::Fetch(fetch) => core.send(ToHub::Pieces(core.exchange.answer(&fetch))),
             ToSite::Pieces(pieces) => return core.versions.receive_pieces(now, &pieces),
             ToSite::SignRoster => self.roster_snapshot = Some((self.head(), core.holdings.root())),
@@ -386,16 +394,18 @@ impl Session {
         if self.history.is_consistent() {
             self.answer_roster_snapshot(core);
             self.cosign(core);
-            self.ask_for_page(core, now);
+            self.fetching.advance(core, now, self.history.head);
         }
         Ok(core.caught_up)
     }
 
     /// Takes the last version once it has all its covers, or gives it up.
     fn take_collected(&mut self, core: &mut Core, now: Millis) -> Verdict {
-        match (self.collecting).conclude(now, &core.shelves, core.lease_ms()) {
+        let (lease_ms, outputs) = (core.lease_ms(), &mut core.outputs);
+        match (self.collecting).advance(now, lease_ms, &mut core.shelves, outputs) {
             None => {}
             Some(Collected::Whole(version)) => {
+                core.shelves.leave_round_for(version.log_index);
                 core.send(ToHub::Received(version.log_index));
                 core.versions.receive(&version)?;
             }
@@ -465,6 +475,7 @@ impl Session {
             .chain(self.earlier_heads.iter().copied());
         let mut unsigned = heads.take_while(|head| self.cosigned_watermark < Some(head.watermark));
         if let Some(head) = unsigned.find(|head| core.serving.has_left(head.watermark)) {
+            core.shelves.leave_round_for(head.watermark);
             let settings = &core.settings;
             self.cosigned_watermark = Some(head.watermark);
             core.send(ToHub::Cosign(SignedHead::sign(
@@ -478,13 +489,6 @@ impl Session {
 
     fn head(&self) -> Head {
         self.history.head.head
-    }
-
-    fn ask_for_page(&mut self, core: &mut Core, now: Millis) {
-        if !self.awaits_page && core.next_page_at.is_some_and(|at| now >= at) {
-            self.awaits_page = true;
-            core.send(ToHub::Kept(core.memory.bookmark));
-        }
     }
 
     /// An operator has consented to a recovery. Returns whether this session can wait for the hub's
@@ -503,6 +507,7 @@ impl Session {
     fn leave(&mut self, core: &mut Core) {
         core.withdraw();
         (self.removed, self.collecting) = (true, Collecting::default());
+        self.shelving = Shelving::default();
         core.trouble = Some(match self.history.is_consistent() {
             true => Trouble::Removed,
             false => Trouble::RemovedAndDiverged,
@@ -565,6 +570,7 @@ impl Session {
         }
         core.outputs
             .extend(self.reprieves.take_news().map(Output::Reprieve));
+        self.shelving.forget_cover();
         core.last_batch += 1;
         self.batches.push_back((core.last_batch, last_erasure));
         core.outputs.push(Output::Erase {
@@ -621,9 +627,8 @@ impl Session {
             let messages =
                 exchange.offer(&core.settings, others, (applied, taken_in), contribution);
             for message in messages {
-                if self.is_shelving {
-                    core.shelves.shelve(&message, &mut core.outputs);
-                }
+                self.shelving
+                    .offer(core, &message, batch == core.last_batch);
                 core.send(message);
             }
         }

@@ -176,6 +176,9 @@ impl Driver {
                 self.save_losses(losses);
             }
             self.attest_retraining();
+            for (&id, _) in self.waiters.iter().filter(|(_, waiter)| waiter.is_closed()) {
+                self.rules.abandon(id);
+            }
             self.rules.advance(lease_clock::now(), &self.disk);
             self.note_unexplained();
             self.carry_out();
@@ -283,7 +286,9 @@ impl Driver {
                 }
             }
             Input::Arriving(hub) => self.rules.covers_arriving(lease_clock::now(), hub),
-            Input::Covers(hub, covers, _place) => self.rules.receive_covers(hub, covers),
+            Input::Covers(hub, covers, _place) => {
+                self.rules.receive_covers(lease_clock::now(), hub, covers)
+            }
             Input::Message(link, message, _place) if Some(link) == leader => {
                 self.rules.receive(lease_clock::now(), *message, &self.disk);
             }

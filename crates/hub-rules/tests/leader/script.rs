@@ -21,7 +21,10 @@ pub const HOLDER: u16 = 1;
 pub const BYSTANDER: u16 = 2;
 
 pub fn key(number: u16) -> SigningKey {
-    SigningKey::from_bytes(&[number as u8; 32])
+    let [high, low] = number.to_be_bytes();
+    let mut secret = [low; 32];
+    secret[0] ^= high;
+    SigningKey::from_bytes(&secret)
 }
 
 pub fn spec() -> ModelSpec {
@@ -156,6 +159,8 @@ pub struct Script {
     /// Sites save each page of copies as it comes, unless they are among the `stalled`.
     pub bookmarks: BTreeMap<u16, Bookmark>,
     pub stalled: BTreeSet<u16>,
+    /// These sites ask for their pages themselves.
+    pub real: BTreeSet<u16>,
     /// For each site, the last version that it will say it has received, when it next speaks.
     pub unanswered: BTreeMap<u16, LogIndex>,
     /// Every list that a site has sent, from which it fills in the stubs of its receipts.
@@ -200,6 +205,7 @@ impl Script {
             entries: entries.to_vec(),
             bookmarks: BTreeMap::new(),
             stalled: BTreeSet::new(),
+            real: BTreeSet::new(),
             unanswered: BTreeMap::new(),
             orders: Vec::new(),
         };
@@ -241,12 +247,17 @@ impl Script {
 
     /// One turn of the leader. Returns whether it did anything.
     pub fn write_once(&mut self) -> bool {
+        self.write_once_with(|script| script.hub.written(script.now))
+    }
+
+    /// The same, but `succeed` tells the leader that its write is durable.
+    pub fn write_once_with(&mut self, succeed: impl FnOnce(&mut Self)) -> bool {
         let write = self.hub.next_write(self.now, self.now + self.wall_ahead_ms);
         if let Some(Write::Append(_, entry)) = &write {
             self.entries.push(entry.clone());
         }
         if write.is_some() {
-            self.hub.written(self.now);
+            succeed(self);
         }
         let outputs = self.hub.take_outputs();
         let was_busy = write.is_some() || !outputs.is_empty();
@@ -269,6 +280,7 @@ impl Script {
     /// Asks for the next page of copies, after a welcome or a page.
     fn keep(&mut self, site: u16, message: &ToSite) {
         match message {
+            _ if self.real.contains(&site) => return,
             ToSite::Welcome(welcome) if !welcome.halted => {}
             ToSite::Page { page, .. } if !self.stalled.contains(&site) => {
                 self.bookmarks.insert(site, page.next);

@@ -2,16 +2,20 @@
 //! archives hold them all.
 //!
 //! An archive may be empty, old, or from a history that the other hubs have abandoned. So an entry
-//! is handed out only once the hash chain has *verified* it: a tip at or after it was seen in etcd.
+//! is handed out only once the hash chain has *verified* it: a tip at or after it was seen in etcd. That
+//! chain lies in this hub's archive, or in that of the hub which is [sending it](direct) the entries.
 
 mod absence;
 mod catch_up;
 mod client;
 mod delay;
+mod direct;
+mod lag;
 mod loan;
 mod loss;
 mod member;
 mod owner;
+mod pace;
 mod parts;
 mod roll;
 mod store;
@@ -26,14 +30,14 @@ use std::time::Instant;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, mpsc};
 use tokio::task::JoinSet;
 
 use crate::archive::{Archive, Role, Tip};
 use crate::scrub::Scrub;
 use crate::{
-    Address, Delays, Dialect, Error, External, Fingerprint, Integrity, Ledger, Member, OtherHub,
-    Outcome, Page, Tls, WitnessFile, blocking, check_size, locked, majority,
+    Address, Conversation, Delays, Dialect, Error, External, Fingerprint, Integrity, Ledger,
+    Member, OtherHub, Outcome, Page, Tls, WitnessFile, blocking, check_size, locked, majority,
 };
 use absence::Absence;
 use client::Client;
@@ -52,6 +56,8 @@ pub(crate) struct Etcd {
     /// Upkeep, the watch on voters, the scrub, the lender, and the member's supervisor if there is one. Dropping the set
     /// stops them.
     workers: JoinSet<()>,
+    /// See [`Ledger::take_calls`].
+    calls: Mutex<Option<mpsc::Receiver<Conversation>>>,
 }
 
 /// One hub's copy of the log, and its way to etcd.
@@ -73,11 +79,13 @@ struct Replica {
 
 #[derive(Default)]
 struct View {
-    /// Whether the archive has reached a head that was not stale. Nothing is handed out before.
+    /// Whether the archive has reached a head that was not stale. Before that, only `vouched`
+    /// entries are handed out.
     caught_up: bool,
     /// How many archived entries the hash chain has verified.
     verified: u64,
-    /// The most that `verified` has been since catching up: the caller may have built on these.
+    vouched: Vouched,
+    /// The most entries that have been handed out: the caller may have built on these.
     handed_out: u64,
     rewound: bool,
     /// The other federation that etcd was found to belong to.
@@ -89,6 +97,8 @@ struct View {
     voting: u32,
     /// Until when this hub is among those that vote, unless it hears more.
     votes_until: Option<Instant>,
+    /// Whether the last status that this hub made says that it does not vote.
+    has_withdrawn: bool,
     /// Of the other voting hubs, the one that most sites reach.
     successor: Option<u8>,
     /// By hub, as last heard. They may be of any age.
@@ -99,6 +109,23 @@ struct View {
     /// See [`Ledger::compare_delays`].
     is_resting: bool,
     rivals: Vec<OtherHub>,
+}
+
+/// How far the archive is known to lead to a head in etcd, by the word of a hub that has the rest.
+#[derive(Clone, Copy, Default)]
+struct Vouched {
+    /// It is below `head_length`, so that a reader never takes itself for caught up on this word alone.
+    length: u64,
+    head_length: u64,
+}
+
+impl Vouched {
+    fn up_to(tip: Tip, head: Tip) -> Self {
+        Self {
+            length: tip.length.min(head.length.saturating_sub(1)),
+            head_length: head.length,
+        }
+    }
 }
 
 /// What an attempt to extend the archive from etcd came to.
@@ -171,7 +198,11 @@ impl Etcd {
         let mut workers = JoinSet::new();
         let members = if member.is_some() { hubs.into() } else { 0 };
         let delay = Delay::measure(dir, &client, usize::from(hub - 1), members, &mut workers);
-        let store = Store::new(Guarded::new(client, federation));
+        let parts_max = match member {
+            Some(_) => parts::MEMBER_PARTS_MAX,
+            None => parts::EXTERNAL_PARTS_MAX,
+        };
+        let store = Store::new(Guarded::new(client, federation), parts_max);
         let archive = Arc::new(archive);
         let replica = Arc::new(Replica {
             hub,
@@ -189,6 +220,10 @@ impl Etcd {
         workers.spawn(upkeep::run(replica.clone()));
         workers.spawn(roll::watch(replica.clone()));
         workers.spawn(loan::lend(replica.clone()));
+        let (other_matters, calls) = mpsc::channel(hubs.into());
+        if let Some(member) = replica.member.clone() {
+            workers.spawn(direct::answer_calls(replica.clone(), member, other_matters));
+        }
         let scrubbed = replica.clone();
         workers.spawn(async move {
             scrubbed
@@ -196,7 +231,12 @@ impl Etcd {
                 .run(scrubbed.archive.clone(), &*scrubbed)
                 .await
         });
-        Self { replica, workers }
+        let calls = Mutex::new(Some(calls));
+        Self {
+            replica,
+            workers,
+            calls,
+        }
     }
 }
 
@@ -230,12 +270,19 @@ impl Ledger for Etcd {
 
     async fn read(&self, from: u64) -> Result<Page, Error> {
         let replica = &self.replica;
-        if from > replica.verified()? && !matches!(replica.pull().await?, Pulled::Progress) {
-            return Err(catching_up());
-        }
-        let (length, heartbeat) = (replica.verified()?, replica.view().heartbeat);
+        let (last, length) = match replica.vouched_for(from) {
+            Some(vouched) => (vouched.length, vouched.head_length),
+            None => {
+                if from > replica.verified()? && !matches!(replica.pull().await?, Pulled::Progress)
+                {
+                    return Err(catching_up());
+                }
+                replica.verified().map(|length| (length, length))?
+            }
+        };
+        let heartbeat = replica.view().heartbeat;
         let entries = replica
-            .on_disk(move |archive| archive.page(from, length))
+            .on_disk(move |archive| archive.page(from, last))
             .await?;
         Ok(Page {
             entries,
@@ -257,8 +304,8 @@ impl Ledger for Etcd {
     }
 
     fn is_voting(&self) -> bool {
-        let votes_until = self.replica.view().votes_until;
-        votes_until.is_some_and(|until| Instant::now() < until)
+        let view = self.replica.view();
+        !view.has_withdrawn && view.votes_until.is_some_and(|until| Instant::now() < until)
     }
 
     fn orders_writes(&self) -> Option<bool> {
@@ -336,6 +383,17 @@ impl Ledger for Etcd {
 
     fn sites_linked_elsewhere(&self) -> u32 {
         self.replica.view().sites_linked_elsewhere
+    }
+
+    async fn call_others(&self) -> Vec<Conversation> {
+        match &self.replica.member {
+            Some(member) => direct::call_others(&self.replica, member).await,
+            None => Vec::new(),
+        }
+    }
+
+    fn take_calls(&self) -> Option<mpsc::Receiver<Conversation>> {
+        locked(&self.calls).take()
     }
 
     fn integrity(&self) -> Integrity {
@@ -510,12 +568,23 @@ impl Replica {
         }
     }
 
+    /// What may be handed out beyond that, if it reaches `log_index`.
+    fn vouched_for(&self, log_index: u64) -> Option<Vouched> {
+        let mut view = self.view();
+        let (vouched, verified) = (view.vouched, if view.caught_up { view.verified } else { 0 });
+        if view.rewound || vouched.length < log_index || vouched.length <= verified {
+            return None;
+        }
+        view.handed_out = view.handed_out.max(vouched.length);
+        Some(vouched)
+    }
+
     fn if_verified<T>(
         &self,
         log_index: u64,
         read: fn(&Archive, u64) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        if log_index > self.verified()? {
+        if self.vouched_for(log_index).is_none() && log_index > self.verified()? {
             return Err(Error::NotArchived { log_index });
         }
         self.note_damage(read(&self.archive, log_index))

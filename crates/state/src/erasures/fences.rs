@@ -1,5 +1,7 @@
 //! How the versions that owe something to an identifier go out of service.
 
+use std::sync::Arc;
+
 use tamsin_protocol::{LogIndex, Pseudonym, SiteId, Stage};
 
 use super::{Erasure, Erasures, Fence};
@@ -7,12 +9,13 @@ use super::{Erasure, Erasures, Fence};
 impl Erasures {
     /// The version at `log_index` owes nothing to the pending erasures of `site` up to `through`.
     pub(crate) fn clear(&mut self, log_index: LogIndex, site: SiteId, through: LogIndex) {
-        let uncleared = &mut self.pending.entry(site).or_default().uncleared;
+        let uncleared = Arc::make_mut(&mut self.pending.entry(site).or_default().uncleared);
         while let Some((_, index)) = uncleared.pop_front_if(|(erased_at, _)| *erased_at <= through)
         {
             let slots = self
-                .tainted_slots
-                .get_mut(&index)
+                .debts
+                .tainted_slots_mut(index)
+                .as_mut()
                 .expect("each uncleared erasure is counted");
             *slots -= 1;
             if *slots == 0 {
@@ -22,6 +25,19 @@ impl Erasures {
         }
     }
 
+    /// How many erasures [`Self::clear`] would go through.
+    pub(crate) fn cleared_by(&self, site: SiteId, through: LogIndex) -> usize {
+        let pending = self.pending.get(&site);
+        pending.map_or(0, |it| {
+            it.uncleared.partition_point(|&(at, _)| at <= through)
+        })
+    }
+
+    /// How many are cleared and not fenced.
+    pub(crate) fn unfenced_count(&self) -> usize {
+        self.unfenced.len()
+    }
+
     pub(crate) fn fence(&mut self, log_index: LogIndex, watermark: LogIndex) {
         let mut fenced = Vec::new();
         while let Some(index) = self
@@ -29,8 +45,8 @@ impl Erasures {
             .pop_front_if(|index| self.all.at(*index).1.cleared <= watermark)
         {
             // One that has gained a holder since it was cleared comes by again.
-            if self.tainted_slots.get(&index) == Some(&0) {
-                self.tainted_slots.remove(&index);
+            if self.debts.tainted_slots(index) == Some(0) {
+                *self.debts.tainted_slots_mut(index) = None;
                 self.fence_unless_delayed(log_index, index);
                 fenced.push(index);
             }
@@ -88,7 +104,7 @@ impl Erasures {
             let index = self.index_of(pseudonym);
             if let Some(delays @ 2..) = self.fence_delays.remove(&index) {
                 self.fence_delays.insert(index, delays - 1);
-            } else if index < self.assigned && !self.tainted_slots.contains_key(&index) {
+            } else if index < self.assigned && !self.debts.awaits_fence(index) {
                 let erasure = self.all.at(index).1;
                 if erasure.fenced < erasure.cleared {
                     self.mark_fenced(log_index, index);
@@ -122,7 +138,7 @@ impl Erasures {
         let Erasure {
             cleared, fenced, ..
         } = self.all.at(index).1;
-        let stands = fenced != 0 && cleared <= fenced && !self.tainted_slots.contains_key(&index);
+        let stands = fenced != 0 && cleared <= fenced && !self.debts.awaits_fence(index);
         stands.then_some(Fence { cleared, fenced })
     }
 
