@@ -18,7 +18,7 @@ use crate::work::{Budget, Lane, Work, work_of_attestation};
 /// at once, and not when its time is up. A hospital's own lists count twice, so that it cannot fill the line.
 const LISTS_AHEAD_MAX: usize = 16;
 
-/// Long work waits this long at most for keepers that are behind, since they may be down.
+/// Long work waits no longer for keepers that have saved nothing for this long, since they may be down.
 const KEEPERS_WAIT_MS: Millis = 4_000;
 
 /// What one step leaves for the next to go by.
@@ -30,8 +30,10 @@ pub(super) struct Intake {
     was_long: bool,
     /// Whether its attestations left no room for a long call.
     owes_long_call: bool,
-    /// When the last entry with much work of either kind was built.
-    was_busy_at: Option<Millis>,
+    /// Until when long work waits for the keepers, if they are behind. Only long work begins such a time.
+    waits_until: Millis,
+    /// How many changes they lacked when the leader last looked.
+    unsaved: usize,
 }
 
 /// One pass over the waiting calls.
@@ -106,11 +108,14 @@ impl LeaderState {
 
     /// Whether long work must wait, because the keepers lack the copies of more than so many `steps`. Every
     /// acknowledgement waits for all earlier copies, so running further ahead would only make all of them late.
-    fn is_ahead_of_keepers(&self, state: &State, now: Millis, steps: usize) -> bool {
-        let is_recent = |at| now < at + KEEPERS_WAIT_MS;
-        self.intake.was_busy_at.is_some_and(is_recent)
-            && self.is_trusted(state)
-            && self.keeping.unsaved(state) > steps * self.budget.step
+    fn is_ahead_of_keepers(&mut self, state: &State, now: Millis, steps: usize) -> bool {
+        let (unsaved, intake) = (self.keeping.unsaved(state), &mut self.intake);
+        let has_shrunk = unsaved < std::mem::replace(&mut intake.unsaved, unsaved);
+        let is_waiting = now < intake.waits_until && unsaved > self.budget.step;
+        if is_waiting && has_shrunk {
+            intake.waits_until = now + KEEPERS_WAIT_MS;
+        }
+        is_waiting && unsaved > steps * self.budget.step && self.is_trusted(state)
     }
 
     /// Takes attestations up to `limit_bytes`, and returns their work. They take turns with long calls.
@@ -119,8 +124,10 @@ impl LeaderState {
         entry: &mut EntryBuilder,
         limit_bytes: usize,
     ) -> Work {
+        if self.is_ahead_of_keepers(entry.state, entry.now, 2) {
+            return 0;
+        }
         let limit = match self.intake.owes_long_call {
-            _ if self.is_ahead_of_keepers(entry.state, entry.now, 2) => 0,
             true => self.budget.short_call,
             false => self.budget.step,
         };
@@ -154,7 +161,7 @@ impl LeaderState {
         }
         self.intake.was_long = long.spent - attested > self.budget.step / 2;
         if long.spent > self.budget.step / 2 {
-            self.intake.was_busy_at = Some(entry.now);
+            self.intake.waits_until = entry.now + KEEPERS_WAIT_MS;
         }
         // Nor does it wait for the turn of its own hospital's load, which it may not pass.
         let mut ahead = Round {

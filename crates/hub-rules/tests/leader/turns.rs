@@ -138,6 +138,26 @@ fn lists_wait_for_keepers_that_are_behind_but_not_for_ever_and_single_erasures_d
 }
 
 #[test]
+fn lists_wait_for_slow_keepers_as_long_as_those_get_on() {
+    let (mut script, sites) = (Script::founded(3), [1, 2, 3]);
+    script.stalled.extend(sites);
+    script.said.clear();
+    (0..2).for_each(|number| send(&mut script, 1, 0, list(number)));
+    for _ in 0..2 {
+        script.pass(3_000, &sites);
+        assert_eq!(script.hub.state().erasures().all().len(), CALL_PATIENTS_MAX);
+        for site in sites {
+            let is_page =
+                |said: &(u16, ToSite)| matches!(said, (to, ToSite::Page { .. }) if *to == site);
+            let first = script.said.iter().position(is_page).unwrap();
+            if let (_, ToSite::Page { page, .. }) = script.said.remove(first) {
+                script.say(site, ToHub::Kept(Some(page.next)));
+            }
+        }
+    }
+}
+
+#[test]
 fn a_deposit_passes_no_load_that_its_trail_counts() {
     let mut script = Script::founded(2);
     for site in [1, 2] {
