@@ -4,8 +4,10 @@
 
 **How it showed.** One list named 700 patients, each with 64 linked identifiers. It was sent again after each 503, and got no 202 in 100 s. Meanwhile other hospitals refused 7 requests and 4 predictions.
 
-**The cause,** as read from the code. For each try, the leader sends the site a receipt for every pair of each person's identifiers. That is 2,016 for each person and 1.4 million in all, read from the database in one step. `first_step_of` in `crates/hub-rules/src/calls.rs` does not count receipts. The site gives the call up after 8 s, and the leader still carries out every try.
+**The cause.** For each try, the leader sent the site a receipt for every pair of each person's identifiers. That is 2,016 for each person and 1.4 million in all. A step was bounded by identifiers, so it made them all at once. The site gave the call up after 8 s, and the leader still carried out every try.
 
-**It is open.** No fix has been tried. A step should take only as many orders as it can give receipts for in a moment, and a repeat should cost less than the first try.
+**The fix.** A step takes only as many orders as fit into [the leader's budgets](../decisions/the-leaders-turns-and-budgets.md), which count pairs too (`crates/hub-rules/src/portions.rs`). That is nine or ten such patients. The site sends the rest again.
 
-**The test.** [Its script](../../tests/known_bugs/overload/list_of_widely_linked_patients_stops_every_hospital.py) is an expected failure, which runs only [on demand](../../tests/known_bugs/README.md).
+**The tests.** `no_step_makes_many_receipts_for_widely_linked_patients_nor_does_a_repeat` counts the receipts of each step. With 350 patients, the finder's script got its 202 in 15 s on a busy machine. No step took over 0.22 s, and nothing was refused elsewhere.
+
+**The cost.** Such a list takes a call for each step. A repeat is as much work as the first try, since the site may lack the receipts.
