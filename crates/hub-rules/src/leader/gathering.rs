@@ -10,7 +10,12 @@ impl LeaderState {
     pub(crate) fn gathers_until(&self, state: &State, now: Millis) -> Option<Millis> {
         let for_step = self.gathering.step_wait_end(now).filter(|_| {
             let mut sessions = self.sessions.values();
-            awaits_step(state) && !sessions.any(|session| session.calls.has_erasure())
+            // A round's signatures take as long as the write of the attestations that it has held up.
+            let is_after_round =
+                self.intake.holds_attestations_since.is_some() && self.slots.round.is_none();
+            awaits_step(state)
+                && !is_after_round
+                && !sessions.any(|session| session.calls.has_erasure())
         });
         let until = for_step.max(self.gathering.call_wait_end(now))?;
         let is_urgent = !self.is_trusted(state)

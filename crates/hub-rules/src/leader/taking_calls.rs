@@ -11,6 +11,7 @@ use crate::call_queue::Waiting;
 use crate::entry_builder::{DeferredReply, EntryBuilder, SHARE_BYTES};
 use crate::portions::Portion;
 use crate::session::Session;
+use crate::settings::GRACE_MS;
 use crate::turns::{Clocks, Rank};
 use crate::work::{Budget, Lane, Work, work_of_attestation};
 
@@ -34,6 +35,8 @@ pub(super) struct Intake {
     waits_until: Millis,
     /// How many changes they lacked when the leader last looked.
     unsaved: usize,
+    /// Since when attestations have been left waiting for a round's version.
+    pub(super) holds_attestations_since: Option<Millis>,
 }
 
 /// One pass over the waiting calls.
@@ -118,13 +121,24 @@ impl LeaderState {
         is_waiting && unsaved > steps * self.budget.step && self.is_trusted(state)
     }
 
+    /// Whether attestations must wait for the version of a [round](crate::round), which would otherwise wait for
+    /// their write. Only the fence needs them, and the ledger is idle while the sites sign. Rounds may follow
+    /// each other, so the wait has a limit of its own.
+    fn holds_attestations(&mut self, now: Millis) -> bool {
+        let is_gathering = (self.slots.round.as_ref()).is_some_and(|it| it.is_gathering(now));
+        let since = &mut self.intake.holds_attestations_since;
+        *since = (is_gathering && self.slots.attested_patients() > 0).then(|| since.unwrap_or(now));
+        since.is_some_and(|since| now < since + GRACE_MS)
+    }
+
     /// Takes attestations up to `limit_bytes`, and returns their work. They take turns with long calls.
     pub(super) fn add_attestations(
         &mut self,
         entry: &mut EntryBuilder,
         limit_bytes: usize,
     ) -> Work {
-        if self.is_ahead_of_keepers(entry.state, entry.now, 2) {
+        if self.holds_attestations(entry.now) || self.is_ahead_of_keepers(entry.state, entry.now, 2)
+        {
             return 0;
         }
         let limit = match self.intake.owes_long_call {

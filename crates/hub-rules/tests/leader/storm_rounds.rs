@@ -83,6 +83,48 @@ fn the_last_holders_get_as_long_again_and_then_have_a_version_of_their_own() {
     assert_eq!(take_versions(&mut script), [5]);
 }
 
+fn attest_purges(script: &mut Script, holders: RangeInclusive<u16>) {
+    for site in holders {
+        let purge = Attested {
+            pseudonyms: vec![Pseudonym([0; 16])],
+            work: Work::Listed(Vec::new()),
+        };
+        let mut message = script.attestation(site, vec![purge]);
+        if let ToHub::Attest(attestation) = &mut message {
+            attestation.claim = Claim::Purged;
+        }
+        script.say(site, message);
+    }
+}
+
+fn attestations(script: &Script) -> usize {
+    let events = script.entries.iter().flat_map(|entry| &entry.events);
+    events
+        .filter(|it| matches!(it, Event::Attest { .. }))
+        .count()
+}
+
+#[test]
+fn attestations_leave_the_ledger_to_the_rounds_version_and_follow_it_at_once() {
+    let mut script = storm();
+    attest_purges(&mut script, 1..=SITES);
+    offer_clean(&mut script, 1..=SITES - 1, "clean");
+    assert_eq!(attestations(&script), 0);
+    let applied = script.hub.state().erasures().last_erasure(SiteId(SITES));
+    for message in offer(&everyone(), applied, "clean", 1) {
+        script.hub.receive(script.now, SITES.into(), message);
+    }
+    // The version's write takes a while, so other work would wait for the signatures.
+    script.hub.next_write(script.now, script.now).unwrap();
+    script.now += 50;
+    script.hub.written(script.now);
+    assert!(
+        script.is_included(1) && script.hub.state().watermark() == script.hub.state().last_index()
+    );
+    script.write_all();
+    assert_eq!(attestations(&script), 100);
+}
+
 #[test]
 fn no_offer_waits_over_a_second_for_the_others() {
     let mut script = storm();
