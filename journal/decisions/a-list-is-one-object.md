@@ -43,7 +43,7 @@ A site without a mirror deposits the request's line, with its ids, while it send
 - **Send the sealed line, without its ids, inside the request's call,** and let the leader append the call's ids to the deposit. That takes one write and sends the ids once, and it is what to build.
   It changes the call, the deposit's event and the way back from it.
 
-The first long list after a start is also cut into seven small pieces, each of which is a write that waits for the one before. That probably costs more than the bytes do.
+The first long list after a start was also cut into seven small pieces, each of which was a write that waited for the one before. That cost more than the bytes do, and [is mended](the-askers-share-of-a-storm.md).
 
 ## How it was checked
 
