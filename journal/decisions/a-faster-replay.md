@@ -68,3 +68,5 @@ In a storm with 20 × 50 checkpoints, making their files took 17% of all samples
 That disk has no journal, and ext4 then passes over each inode that was deleted in the last seconds. We expect a disk with a journal not to pay this, but had none to measure.
 
 Reusing files would avoid the search. But a purge then could no longer show that a retired checkpoint is gone by the absence of its file. The default layouts write one checkpoint for each replay, so we left it.
+
+**Since then,** training [leaves out the units that do nothing](most-units-do-nothing.md).

@@ -30,6 +30,8 @@ A busy machine gains little. These are two runs with 50,000 records and a width 
 So allowing sixteen cores that are not there costs up to a third. On one core, a whole run of `layout_gap` took 5.6 s of processor time against 6.1 before at a width of 16, and 6.0 against 5.4 at 64, in one run each.
 The floor is the time on one core divided by the blocks. The two meetings stand above it, and so do the draws, which every thread repeats, and the features, which one thread makes.
 
+**Since then,** [a thread takes at least 64 units](most-units-do-nothing.md), and the threads meet once in a step.
+
 ## Python
 
 Libraries split their sums by thread, so the number is the learner's `threads`, in its pinned source. It cannot shrink on a busy machine, as `mlp`'s does.
