@@ -71,6 +71,19 @@ Each must precede the next or the attestation, so they stay. Two other things we
 - **The scheduler read the erased records one after another,** and checked each one's hash, before any subtraction began. With 1,600 patients a holder, its thread worked for 48 ms, against 36 for each of the four that subtract. On a cold disk it also waited for each read. Up to eight threads now share them.
 - **The job that reports a storm also compacted a segment,** if the storm had freed over a quarter of one. That is 4 MB to read, write and sync. Upkeep now waits a second whenever erasures are pending, so the room comes back that much later.
 
+## On an idle machine
+
+**Our one comparison there failed.** Both commits were built into one target folder, so cargo took the first's programs for the second's, and all six runs were of dbdcff31. They show only how much one program varies on that machine, which has AVX2 and 32 cores.
+
+| dbdcff31, six runs | seconds |
+|---|---|
+| `--rate 1000 --network regional --hub-mbit 1000 --records 8M --storm 50000` | 2.8 to 5.7 |
+| `--records 4M --learner mlp --interaction 0.75` | 9.2 to 12.9 |
+| `mlp_cores 50000 64`, on 1 and on 4 cores | 0.94 to 1.05, and 0.41 to 0.52 |
+| `mlp_cores 50000 256`, on 1, 4 and 16 cores | 3.6 to 4.0, 1.4 to 1.7, and 0.66 to 0.87 |
+
+So four free cores used to halve the default width's time. One thread now needs about half as long, so a hospital with idle cores should gain little but the three cores. The gain is for a machine that is full.
+
 ## What stands in the way
 
 - Ordering the terms by how often they are zero would leave AVX2 24% fewer products, by a count over three batches. The sums would then have to be put back in order after each job.
