@@ -9,6 +9,7 @@
 //! batches itself. Only [a touch](Hub::begin_side_touch) may run beside it.
 
 mod asserting;
+mod call_queue;
 mod calls;
 mod chart_versions;
 mod depot;
@@ -18,6 +19,7 @@ mod entry_builder;
 mod erasing;
 mod fan_out;
 mod fitness;
+mod foresight;
 mod gathering;
 mod handover;
 mod head_proofs;
@@ -33,6 +35,7 @@ mod overlap;
 mod overview;
 mod owed_transfer;
 mod pace;
+mod portions;
 mod questions;
 mod quota;
 mod reach;
@@ -44,6 +47,7 @@ mod reprieves;
 mod restoring;
 mod roster_snapshot;
 mod roster_transfer;
+mod round;
 mod sent_versions;
 mod session;
 mod settings;
@@ -53,7 +57,9 @@ mod slots;
 mod small_histories;
 mod stay_transfer;
 mod trail_checking;
+mod turns;
 mod vacancy;
+mod work;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -80,6 +86,7 @@ use tamsin_protocol::{
 use tamsin_state::{State, quorum_of};
 use tamsin_tables::tables;
 use vacancy::{Stopping, Vacancy};
+pub use work::Budget;
 
 /// A follower that sees the heartbeat change this often under one settled leader knows that the
 /// ledger was not just restored. One change proves nothing: it may be a lagging member catching up
@@ -114,6 +121,7 @@ pub struct Hub {
     /// See [`Hub::note_pause`].
     woke_at: Option<Millis>,
     precautions: Precautions,
+    budget: Budget,
     listing: Listing,
     /// See [`Hub::vouch`].
     vouched_to: LogIndex,
@@ -156,6 +164,7 @@ impl Hub {
             is_doubting: false,
             woke_at: None,
             precautions: Precautions::default(),
+            budget: Budget::DEFAULT,
             vouched_to: 0,
             heartbeats_seen: 0,
             links: BTreeMap::new(),
@@ -200,6 +209,11 @@ impl Hub {
         if let Role::Leading(leader) = &mut self.role {
             leader.keeping.continuity.note_pause(now);
         }
+    }
+
+    /// Has a few patients fill a step, as a simulation needs. Call it before the first [`Hub::next_write`].
+    pub fn work_within(&mut self, budget: Budget) {
+        self.budget = budget;
     }
 
     /// Takes the operators' choices. Call it before the first [`Hub::next_write`].
@@ -564,17 +578,21 @@ impl Hub {
     /// The same, but `dispatch` is offered the outputs whenever urgent ones are ready. Holders and keepers
     /// can then start on a storm while the leader is still making its receipts and its reply.
     pub fn written_with(&mut self, now: Millis, dispatch: Dispatch) {
-        let entry = match self.in_flight.take() {
-            Some(Write::Append(_, entry)) => Some(entry),
+        let appended = match self.in_flight.take() {
+            Some(Write::Append(log_index, entry)) => Some((log_index, entry)),
             Some(Write::Touch(_)) => None,
             None => return,
         };
         let quiet_ms = now.saturating_sub(self.grown_at);
-        if let Some(entry) = &entry {
-            self.state.apply(entry);
+        if let Some((log_index, entry)) = &appended {
+            // Otherwise it was foreseen.
+            if self.state.last_index() < *log_index {
+                self.state.apply(entry);
+            }
             self.grown_at = now;
             self.sightings.note(&self.state, now);
         }
+        let entry = appended.map(|(_, entry)| entry);
         self.vacancy = entry.as_ref().and_then(Vacancy::left_by);
         if self.vacancy.is_some() {
             self.follow(now);
@@ -595,6 +613,7 @@ impl Hub {
             self.outputs.extend(self.links.keys().map(greet));
             let mut leader = LeaderState::new(&self.state, now, &self.settings, &self.precautions);
             leader.listing = self.listing;
+            leader.budget = self.budget;
             let quiet_ms = self.witnessed.then_some(quiet_ms);
             leader.slots.inherit(&self.state, now, quiet_ms);
             let (timers, sightings) = (&mut leader.slots.reprieves, self.sightings.clone());

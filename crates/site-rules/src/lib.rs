@@ -5,6 +5,7 @@
 //! or corrects its whole roster, and it sets the disk against that; a restart, a wiped disk and an old
 //! backup are therefore one and the same case.
 
+mod ahead;
 mod checking;
 mod collecting;
 mod comparing;
@@ -24,6 +25,8 @@ mod requests;
 mod samples;
 mod serving;
 mod session;
+mod shelves;
+mod shelving;
 mod trail_check;
 mod unenrolling;
 mod versions;
@@ -55,13 +58,12 @@ pub use self::memory::{Memory, Note, Unwritten};
 use self::recovery::{History, Recovery};
 use self::serving::Serving;
 use self::session::Session;
+use self::shelves::Source;
 pub use self::trail_check::{OpenedTrail, TrailPage};
 use self::versions::Versions;
 
 /// How often a site asks for a lease, which is also how the hub knows that it lives.
 const ASK_MS: Millis = 200;
-/// How long after failing to save a page of copies a site asks for it again.
-const PAGE_RETRY_MS: Millis = 2_000;
 
 enum Link {
     Down,
@@ -103,7 +105,7 @@ impl Site {
             settings,
             saved: memory.head,
             memory,
-            next_page_at: Some(0),
+            fetched: Default::default(),
             holdings,
             unenrolling: Default::default(),
             losses_saved: true,
@@ -217,12 +219,12 @@ impl Site {
 
     /// The site has a new link to this hub, which has not said that it leads.
     pub fn linked(&mut self, hub: u8) {
-        self.core.shelves.link(hub);
+        self.core.shelves.link(Source::Follower(hub));
     }
 
     /// That link has broken, or the hub has greeted on it.
     pub fn unlinked(&mut self, hub: u8) {
-        self.core.shelves.unlink(hub);
+        self.core.shelves.unlink(Source::Follower(hub));
     }
 
     /// More of a long message has arrived on that link.
@@ -231,11 +233,17 @@ impl Site {
     }
 
     /// This hub has sent [`ToSite::Covers`], whether or not it leads by now.
-    pub fn receive_covers(&mut self, hub: u8, covers: Vec<ShelvedCover>) {
-        self.core.shelves.note_answer(hub);
-        if let Link::Open(session) = &mut self.link {
-            session.collecting.receive(covers);
+    pub fn receive_covers(&mut self, now: Millis, hub: u8, covers: Vec<(SiteId, ShelvedCover)>) {
+        if let Some(delivery) = self.core.shelves.receive(now, hub, covers)
+            && let Link::Open(session) = &mut self.link
+        {
+            session.collecting.receive(delivery);
         }
+    }
+
+    /// The digests of the covers that the site has collected before any version lists them.
+    pub fn covers_ahead(&self) -> impl Iterator<Item = Digest> {
+        self.core.shelves.ahead.iter().flat_map(|it| it.digests())
     }
 
     /// A message has arrived from the hub that last greeted, and any head in it is signed by a hub.
@@ -343,7 +351,7 @@ impl Site {
         if bookmark.is_some() {
             (core.memory.may_have_forgotten, core.memory.witnessed) = (false, core.memory.head);
         }
-        core.next_page_at = Some(bookmark.map_or(now + PAGE_RETRY_MS, |_| 0));
+        core.fetched.note_kept(now, bookmark.is_some());
     }
 
     /// Starts a client request, which ends with [`Output::Finish`] or [`Output::Save`].
@@ -464,6 +472,7 @@ impl Site {
     /// Does all that has become possible. Call it after every batch of input, and as time passes.
     pub fn advance(&mut self, now: Millis, disk: &dyn Disk) {
         self.advanced_at = now;
+        self.advance_round(now);
         if self.leaving.is_some() {
             return self.advance_leaving();
         }
@@ -504,6 +513,19 @@ impl Site {
                 None => ToHub::Ping,
             });
         }
+    }
+
+    /// A round goes on without a leader, since the next one will need the same covers.
+    fn advance_round(&mut self, now: Millis) {
+        let core = &mut self.core;
+        let is_leased = core.serving.is_leased(now) && self.leaving.is_none();
+        core.shelves.expire_round(now, core.lease_ms(), is_leased);
+        match &self.link {
+            Link::Open(session) if session.collecting.is_waiting() => return,
+            Link::Open(_) => {}
+            _ => core.shelves.end_session(),
+        }
+        core.shelves.ask_ahead(now, &mut core.outputs);
     }
 
     /// Whether the disk that the process started with has been purged of everyone erased since.

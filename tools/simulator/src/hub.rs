@@ -80,6 +80,7 @@ impl HubProcess {
             may_have_run_before: env.oracle.rolled_back,
             ..Precautions::default()
         });
+        hub.work_within(crate::budgets::of(&env.scenario));
         hub.list_covers_from(env.scenario.lists_covers.then_some(0));
         if std::mem::take(&mut env.is_resumed[usize::from(index) - 1]) {
             (0..16).for_each(|heartbeat| hub.observe(env.clock(process.node), &[], heartbeat));
@@ -111,6 +112,9 @@ impl HubProcess {
             Input::Wake => {}
             Input::Stop(successor) => self.hub.resign(successor),
             Input::Connect(link, site) => self.hub.connect(link, site_key(site)),
+            // In every other scenario, one cover in eight is on no shelf, so that sites give versions up.
+            Input::Message(_, ToHub::Shelve { cover, .. })
+                if env.scenario.seed.is_multiple_of(2) && cover.digest().0[0] < 32 => {}
             Input::Message(link, message)
                 if env.network.carries(link) && Shelf::takes(&message) =>
             {
@@ -171,6 +175,7 @@ impl HubProcess {
             self.hub.vouch(log_index);
         }
         if let Some(write) = self.hub.next_write(now, env.now + env.wall_offset_ms) {
+            crate::budgets::check(env, &write);
             let attempt = env.serial();
             env.oracle.is_resumed_unaware &= !std::mem::take(&mut self.has_met_witness);
             if self.hub.begin_side_touch() {
