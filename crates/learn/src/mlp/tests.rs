@@ -115,10 +115,10 @@ fn leaving_out_dead_and_inactive_units_changes_no_bit() {
         |name| format!("{{ name = '{name}', normal = [1, 9], summaries = [{summaries}] }},");
     let signals = String::from_iter(names.split(' ').map(signal));
     let features = format!("format = 1\nsignal = [{signals}]");
-    for (batch_rows, golden) in [(5, "d25a1c72"), (32, "da20f609"), (45, "044c71c0")] {
+    for (batch_rows, golden) in [(5, "4dc8f90e"), (32, "80fb63a9"), (45, "bd276587")] {
         let settings = format!(
             "width = 80\nepochs = {}\nbatch_rows = {batch_rows}\nlearning_rate = 0.02\nshrinkage = 0.1",
-            8 * batch_rows
+            64 * batch_rows
         );
         let widest = mlp(&features, &settings).unwrap();
         for (arch, cores) in crate::vectors::every_arch().zip([1, 2, 1]) {
@@ -140,7 +140,8 @@ fn leaving_out_dead_and_inactive_units_changes_no_bit() {
             let blocks = mlp.shape.blocks(&state.momentum);
             let still = blocks.flat_map(|it| (0..BLOCK).filter(move |&unit| is_still(it, unit)));
             let still = still.count();
-            assert!((10..70).contains(&still), "{still} units are dead");
+            // Twenty are never active, and the others must die on the way.
+            assert!((40..80).contains(&still), "{still} units are dead");
             let digest = format!("{:?}", Digest::of("golden", &[&checkpoint]));
             assert_eq!(digest, golden, "{arch:?}, {batch_rows} rows");
         }
