@@ -1,6 +1,8 @@
 //! Holds each reply back until a quorum of the keepers has saved what it reports.
 
-use tamsin_protocol::{CallId, Millis, Reach, Reply, SiteId, ToSite, time_for_list};
+use tamsin_protocol::{
+    Answer, CallId, ErasureStatus, LogIndex, Millis, Reach, Reply, SiteId, ToSite, time_for_list,
+};
 use tamsin_state::State;
 
 use super::keeping::{Keeping, Mark};
@@ -58,6 +60,8 @@ struct Held {
     report: Report,
     message: ToSite,
     rests_on: Mark,
+    /// See [`oldest_lone_request`].
+    oldest_request: LogIndex,
     since: Millis,
     /// How far a quorum has come, and since when.
     progress: (Reach, Millis),
@@ -75,10 +79,18 @@ impl Held {
         }
     }
 
+    /// How far a quorum has come, as far as this reply may count on that.
+    fn kept(&self, state: &State, keeping: &Keeping) -> Mark {
+        match state.needs_no_later_batch(self.oldest_request) {
+            true => keeping.kept_of_newest,
+            false => keeping.kept,
+        }
+    }
+
     /// A long list has more time, for as long as the keepers go on saving its pages.
     fn is_overdue(&mut self, keeping: &Keeping, now: Millis) -> bool {
-        if self.progress.0 != keeping.kept.reach {
-            self.progress = (keeping.kept.reach, now);
+        if self.progress.0 != keeping.kept_of_newest.reach {
+            self.progress = (keeping.kept_of_newest.reach, now);
         }
         let orders = match &self.message {
             ToSite::Reply(_, Reply::Accepted(statuses)) => statuses.len(),
@@ -97,7 +109,8 @@ impl Held {
         if self.report == Report::Progress && !keeping.continuity.is_cleared(self.site) {
             return false;
         }
-        let has_quorum = keeping.kept.covers(self.rests_on);
+        let kept = self.kept(state, keeping);
+        let has_quorum = kept.covers(self.rests_on);
         // A newcomer that stored records before it was told that its disk is whole would meet a recovery
         // like an emptied site, and have to write everything off.
         let is_early =
@@ -106,7 +119,7 @@ impl Held {
             return false;
         }
         // A site gets no receipt for a step, so even one that is its own quorum needs the page.
-        let lacks_step = !keeping.kept.reach.covers(self.rests_on.reach);
+        let lacks_step = !kept.reach.covers(self.rests_on.reach);
         let may_save_it = keeping.is_sound(now, self.site) && now < self.since + PATIENCE_MS;
         if self.report == Report::Progress && lacks_step && may_save_it {
             return false;
@@ -122,6 +135,23 @@ impl Held {
         let may_be_saved = others.any(|site| keeping.is_sound(now, site));
         self.report == Report::Request && !(may_be_saved && now < self.since + PATIENCE_MS)
     }
+}
+
+/// Where the oldest erasure that `message` tells of was accepted, if it has only statuses, and each of those
+/// depends on no other erasure. It is zero for one that has come back from a lost ledger.
+fn oldest_lone_request(message: &ToSite) -> Option<LogIndex> {
+    let ToSite::Reply(_, Reply::Accepted(statuses) | Reply::Answer(Answer::Erasures(statuses))) =
+        message
+    else {
+        return None;
+    };
+    let accepted_at = |status: Option<&ErasureStatus>| {
+        let is_lone = |status: &&ErasureStatus| {
+            status.identifiers == 1 && status.drafts.is_empty() && status.unfinished.is_empty()
+        };
+        Some(status.filter(is_lone)?.asker.taken_in)
+    };
+    statuses.unnamed().map(accepted_at).min()?
 }
 
 /// Whether `site` is a quorum by itself, as one of two hospitals at most. It saves the head and its
@@ -153,10 +183,11 @@ impl Confirmations {
             link,
             site,
             report,
+            oldest_request: oldest_lone_request(&message).unwrap_or(0),
             message,
             rests_on: report.rests_on(state),
             since: now,
-            progress: (keeping.kept.reach, now),
+            progress: (keeping.kept_of_newest.reach, now),
         };
         if held.is_saved(state, keeping, now) {
             return held.into_outputs(true);

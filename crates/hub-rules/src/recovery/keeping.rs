@@ -12,7 +12,9 @@ use tamsin_protocol::{
     Bookmark, Event, Hello, KnownPlaces, LogIndex, Millis, Page, Precautions, Reach, ReceiptKey,
     SealedCopies, SiteId, ToSite,
 };
-use tamsin_state::{Guard, KEEPERS_MAX, State, is_quorum, lease_witnesses, quorum_of};
+use tamsin_state::{
+    Guard, KEEPERS_MAX, RESTATED_MAX, State, is_quorum, lease_witnesses, quorum_of,
+};
 
 use super::continuity::Continuity;
 use super::flight::Flight;
@@ -104,11 +106,13 @@ pub(crate) struct Keeping {
     pub(crate) continuity: Continuity,
     /// How far a quorum of keepers has saved the history.
     pub(super) kept: Mark,
+    /// The same for replies about erasures that [need no later batch](State::needs_no_later_batch) of the era.
+    pub(super) kept_of_newest: Mark,
     /// Whether `kept` covers all that an earlier leader may have reported.
     has_inherited: bool,
     /// The entry in which this leader has asked for an era, until that is written.
     era_asked_at: Option<LogIndex>,
-    /// The end of the history after that entry, with the new accounts of the open erasures.
+    /// The end of the history after that entry, with the first batch of new accounts of the open erasures.
     era_opening: Mark,
     /// Since when `kept` has had requests that the ledger does not know to be saved.
     unnoted_since: Option<Millis>,
@@ -129,6 +133,7 @@ impl Keeping {
             pages: Pages::new(key, state.reach()),
             continuity: Continuity::new(state, now),
             kept: Mark { size, reach },
+            kept_of_newest: Mark { size, reach },
             has_inherited: false,
             era_asked_at: None,
             era_opening: Mark::default(),
@@ -281,7 +286,7 @@ impl Keeping {
         let keepers = state.keepers().iter().filter(|&&site| state.belongs(site));
         let saved = keepers.map(|&site| self.saved_by(site)).collect_vec();
         let quorum = quorum_of(state.keepers());
-        let kept = self.kept;
+        let kept = self.kept_of_newest;
         let furthest = |count: fn(&Mark) -> usize| {
             let mut counts = saved.iter().map(count).sorted().rev();
             counts.nth(quorum - 1).unwrap_or(0).max(count(&kept))
@@ -296,11 +301,15 @@ impl Keeping {
             },
         };
         // A head has no era. Nor may an admission wait for one, which could need that very newcomer.
-        self.kept.size = saved.size;
-        if !self.is_between_eras() && saved.covers(self.era_opening) {
+        (self.kept.size, self.kept_of_newest.size) = (saved.size, saved.size);
+        if self.is_between_eras() || !saved.covers(self.era_opening) {
+            return;
+        }
+        self.kept_of_newest = saved;
+        if state.has_later_batches_within(saved.reach) {
             let has_caught_up = |site| state.belongs(site) && self.has_caught_up(state, site);
             self.has_inherited = self.has_inherited || is_quorum(state.keepers(), has_caught_up);
-            self.kept.reach = saved.reach;
+            self.kept = saved;
         }
     }
 
@@ -310,9 +319,16 @@ impl Keeping {
         self.continuity.lacks_era() || self.era_asked_at.is_some()
     }
 
-    /// The event that begins an [era](tamsin_protocol::Era) in the next entry, if a break has just ended.
+    /// The event that begins an [era](tamsin_protocol::Era) in the next entry, if a break has just ended. Or
+    /// else the one that goes on with the last, if a quorum will soon have nothing left to save.
     pub(crate) fn take_era(&mut self, state: &State) -> Option<Event> {
-        let event = self.continuity.take_era()?;
+        let Some(event) = self.continuity.take_era() else {
+            let is_wanted =
+                self.kept_of_newest.reach.requests + RESTATED_MAX > state.reach().requests;
+            return (state.is_restating() && is_wanted).then_some(Event::Restate);
+        };
+        // The next era may leave fewer erasures for later than this one has.
+        self.kept_of_newest = self.kept;
         self.era_asked_at = Some(state.last_index() + 1);
         Some(event)
     }

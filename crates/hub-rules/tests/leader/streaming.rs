@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use tamsin_protocol::*;
 use tamsin_site_rules as site;
 
-use crate::copies::{recovered_from, replies};
+use crate::copies::recovered_from;
 use crate::list_receipts::patients;
 use crate::real_site::RealSite;
 use crate::script::*;
@@ -25,6 +25,7 @@ struct Keeper {
     /// The end of the last page on the disk.
     saved: Option<Bookmark>,
     has_asked: bool,
+    replies: Vec<Reply>,
     fetched_bytes: usize,
 }
 
@@ -63,10 +64,14 @@ impl Keeper {
     /// Up to `count` messages arrive.
     fn listen(&mut self, script: &mut Script, count: usize) {
         let said = script.said.extract_if(.., |(to, _)| *to == self.number);
-        let said = said.map(|(_, message)| message);
-        // The script's versions are made up, and it asks for the leases.
-        (self.link)
-            .extend(said.filter(|it| !matches!(it, ToSite::Version { .. } | ToSite::Grant { .. })));
+        for (_, message) in said {
+            match message {
+                ToSite::Reply(_, reply) => self.replies.push(reply),
+                // The script's versions are made up, and it asks for the leases and makes the calls.
+                ToSite::Version { .. } | ToSite::Grant { .. } | ToSite::Stubs(..) => {}
+                other => self.link.push_back(other),
+            }
+        }
         for message in self.link.drain(..count.min(self.link.len())) {
             if matches!(message, ToSite::Page { .. }) {
                 self.fetched_bytes += encoded_bytes(&message);
@@ -121,6 +126,7 @@ impl Federation {
             disk: script.copies(number),
             saved: script.bookmarks.get(&number).copied(),
             has_asked: false,
+            replies: Vec::new(),
             fetched_bytes: 0,
         };
         let mut federation = Self {
@@ -176,7 +182,7 @@ impl Federation {
 
     fn ask(&mut self) {
         let call = Call::erase(self.list.iter().copied());
-        self.script.say(HOLDER, ToHub::Call(0, call));
+        self.script.say(KEEPERS[0], ToHub::Call(0, call));
     }
 
     fn attest(&mut self, holder: u16, claim: Claim) {
@@ -206,6 +212,20 @@ impl Federation {
 
     /// The step with this number, of those that take the list from its request to its completion.
     fn take_step(&mut self, step: usize) {
+        // The leader hangs up on a holder that takes long to offer.
+        for holder in HOLDERS {
+            self.script.hub.disconnect(holder.into());
+            self.script.unanswered.remove(&holder);
+            self.script.said.retain(|(to, _)| *to != holder);
+            self.script.hello_with_lease(holder);
+        }
+        let is_welcome =
+            |(to, it): &&(u16, ToSite)| HOLDERS.contains(to) && matches!(it, ToSite::Welcome(_));
+        let deadline = self.script.now + LEASE_MS;
+        while self.script.said.iter().filter(is_welcome).count() < HOLDERS.len() {
+            assert!(self.script.now < deadline, "a holder is not welcomed");
+            self.script.pass(50, &SITES);
+        }
         match step {
             0 => self.ask(),
             1 => self.attest(1, Claim::Purged),
@@ -239,18 +259,22 @@ fn told(status: &ErasureStatus) -> Told {
 
 #[test]
 fn a_keeper_is_sent_each_pseudonym_once_whoever_leads() {
-    const COUNT: usize = 20_000;
+    const COUNT: usize = 12_000;
     let mut federation = Federation::holding(COUNT);
     federation.take_step(0);
     assert!((16 * COUNT..19 * COUNT).contains(&federation.take_fetched_bytes()));
-    for step in 1..6 {
-        if step == 4 {
-            federation.change_leader();
-            assert!((100..3 * COUNT).contains(&federation.take_fetched_bytes()));
-        }
+    for step in 1..4 {
         federation.take_step(step);
         assert!((100..3 * COUNT).contains(&federation.take_fetched_bytes()));
     }
+    federation.change_leader();
+    assert!((100..3 * COUNT).contains(&federation.take_fetched_bytes()));
+    // A new leader takes attestations once it has made a version, for which it awaits every site's offer.
+    (3..6).for_each(|step| federation.take_step(step));
+    federation.script.pass(LEASE_MS, &SITES);
+    assert!((100..4 * COUNT).contains(&federation.take_fetched_bytes()));
+    assert_eq!(federation.script.hub.state().erasures().open().len(), 0);
+
     // What a keeper has saved last stands alone.
     let last = federation.keepers[0].disk.last().unwrap();
     let script = recovered_from(&federation.script, vec![last.clone()]);
@@ -337,7 +361,7 @@ fn whatever_a_client_was_told_comes_back_from_any_two_keepers() {
                 }
             }
             let before = known.clone();
-            for reply in replies(script, HOLDER) {
+            for reply in std::mem::take(&mut keepers[0].replies) {
                 if let Reply::Accepted(statuses) = reply {
                     let statuses = statuses.of(list).unwrap().into_iter().flatten();
                     known.extend(statuses.map(|status| (status.pseudonym, told(&status))));
@@ -396,4 +420,71 @@ fn a_keeper_saves_no_page_whose_ids_it_would_fill_in_wrongly() {
     assert_eq!(send(&theirs, &mut known), None);
     assert_eq!(known.places(), KnownPlaces::default());
     assert_eq!(send(&ours, &mut known), None);
+}
+
+#[test]
+fn a_new_leader_takes_requests_before_it_has_restated_all_that_is_open_but_tells_nothing_of_the_rest()
+ {
+    let mut federation = Federation::holding(100);
+    let (oldest, alone) = (
+        Federation::held_by(&federation.list, 1)[0],
+        Pseudonym([9; 16]),
+    );
+    federation.take_step(0);
+    // A holder that is away keeps these open.
+    let open = patients(1_000..1_000 + tamsin_state::RESTATED_MAX + 10_000);
+    for some in open.chunks(CALL_PATIENTS_MAX) {
+        let enrol = Call::Enrol {
+            commitment: federation.script.commitment(BYSTANDER, some),
+            pseudonyms: some.to_vec(),
+        };
+        federation.script.call(BYSTANDER, enrol);
+        federation.script.call(HOLDER, Call::erase(some.to_vec()));
+    }
+    federation.settle();
+    federation.change_leader();
+    assert!(federation.script.hub.state().is_restating());
+
+    let Federation {
+        script, keepers, ..
+    } = &mut federation;
+    keepers[0].replies.clear();
+    keepers
+        .iter_mut()
+        .for_each(|it| it.listen(script, usize::MAX));
+    let [early, late, ..] = KEEPERS;
+    script.call(early, Call::erase([alone]));
+    script.call(late, Call::erase([oldest]));
+    let era_on = |keeper: &Keeper, id| {
+        let copies = keeper.disk.iter();
+        let receipts = copies.flat_map(|copies| RECEIPT_KEY.unseal(copies).unwrap());
+        let eras = receipts.filter_map(|receipt| match receipt.subject {
+            Subject::Account(it) if it.request.pseudonym == id => Some(it.era),
+            _ => None,
+        });
+        eras.max()
+    };
+    let old_era = era_on(&keepers[0], oldest);
+    // For each asker, how many keepers had the new era's account of each erasure when it was answered.
+    let mut saved_at_replies = BTreeMap::new();
+    for turn in 0.. {
+        assert!(turn < 1_000, "a request is not answered");
+        keepers[turn % 5].listen(script, usize::MAX);
+        keepers[turn % 5].end_write(script, true);
+        script.pass(50, &SITES);
+        for (asker, reply) in script
+            .said
+            .extract_if(.., |(_, it)| matches!(it, ToSite::Reply(..)))
+        {
+            let savers = |id| keepers.iter().filter(|it| era_on(it, id) > old_era).count();
+            if matches!(reply, ToSite::Reply(_, Reply::Accepted(_))) {
+                saved_at_replies.insert(asker, [alone, oldest].map(savers));
+            }
+        }
+        if saved_at_replies.contains_key(&late) {
+            break;
+        }
+    }
+    assert!(matches!(saved_at_replies[&early], [4 | 5, 0..4]));
+    assert!(matches!(saved_at_replies[&late], [4 | 5, 4 | 5]));
 }

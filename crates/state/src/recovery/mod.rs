@@ -7,7 +7,7 @@ pub(crate) mod unsure;
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tamsin_protocol::{LastEra, LogIndex, Pseudonym, SiteId};
+use tamsin_protocol::{LastEra, LogIndex, Pseudonym, Reach, SiteId};
 use tamsin_tables::{List, Map, tables};
 
 use self::earlier_completions::EarlierCompletions;
@@ -24,12 +24,26 @@ pub(crate) enum Survey {
     Restored,
 }
 
+/// How far the last era has come with [restating](crate::across::recovery::restating) the open erasures.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Restating {
+    /// The index of the newest erasure that is left.
+    pub(crate) next: Option<usize>,
+    /// No erasure that was left for a later batch than the first was accepted after this.
+    pub(crate) last_late: LogIndex,
+    /// The end of the history after the last of those batches.
+    pub(crate) end: Reach,
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Recovery {
     pub(crate) earlier_completions: EarlierCompletions,
     /// The erased identifiers that hospitals held in a lost history.
     pub(crate) held_earlier: Map<Pseudonym, ()>,
     pub(crate) last_era: LastEra,
+    pub(crate) restating: Restating,
+    /// Where the last halt ended.
+    pub(crate) resumed_at: LogIndex,
     pub(crate) guards: Guards,
     pub(crate) keepers_word: KeepersWord,
     pub(crate) unknown_losses: Doubts,
@@ -70,6 +84,8 @@ impl Recovery {
             earlier_completions: EarlierCompletions::default(),
             held_earlier: Map::default(),
             last_era: LastEra::default(),
+            restating: Restating::default(),
+            resumed_at: 0,
             guards: Guards::default(),
             keepers_word: KeepersWord::default(),
             unknown_losses: Doubts::default(),
@@ -141,8 +157,8 @@ impl Recovery {
             .for_each(|awaited| _ = awaited.remove(&site));
     }
 
-    pub(crate) fn end_halt(&mut self) {
-        self.halt = None;
+    pub(crate) fn end_halt(&mut self, log_index: LogIndex) {
+        (self.halt, self.resumed_at) = (None, log_index);
     }
 
     pub(crate) fn note_removal(&mut self, was_unheard: bool) {

@@ -12,7 +12,6 @@
 //! If every copy of a history was out of reach, the ledger can even have reported a second completion, in an
 //! earlier epoch. Both cannot stand. The ledger keeps its own, which is the one that clients were told last.
 
-use itertools::Itertools;
 use tamsin_protocol::{
     Account, Era, LastEra, LogIndex, Pseudonym, SiteId, Steps, Subject, Vocabulary,
 };
@@ -53,8 +52,7 @@ impl State {
             } else {
                 now.log_index
             };
-            let open = self.erasures.incomplete_since(sent).collect_vec();
-            self.note_given_back(open.into_iter());
+            self.begin_restating(sent);
         }
         let through = now.log_index;
         self.recovery.last_era = LastEra {

@@ -135,7 +135,7 @@ impl State {
     }
 
     pub(crate) fn resume(&mut self, now: Moment) {
-        self.recovery.end_halt();
+        self.recovery.end_halt(now.log_index);
         self.assign_restored(now, self.erasures.unassigned());
         self.check_returned_purges(now);
         self.confirm_addenda(now);

@@ -10,4 +10,5 @@ pub(crate) mod lost_steps;
 pub(crate) mod receipts;
 pub(crate) mod recorded_persons;
 pub(crate) mod removed_rosters;
+pub(crate) mod restating;
 pub(crate) mod unexplained;

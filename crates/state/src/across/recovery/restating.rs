@@ -1,0 +1,60 @@
+//! A new [era](super::eras) gives the keepers a new account of every open erasure, which *restates* it.
+//!
+//! There can be millions, and the keepers save the history in order. So they are restated in batches, the
+//! newest first, and a request that comes meanwhile has only one or two batches ahead of it. Nothing is reported
+//! of an erasure that the first batch lacks until the keepers have the last.
+
+use itertools::Itertools;
+use tamsin_protocol::{LogIndex, Reach, Vocabulary};
+
+use crate::State;
+use crate::recovery::Restating;
+
+/// The longest list fits into one batch.
+pub const RESTATED_MAX: usize = 1 << 16;
+
+impl State {
+    /// Restates the open erasures that were accepted by `log_index`, or the first batch of them.
+    pub(crate) fn begin_restating(&mut self, log_index: LogIndex) {
+        if self.vocabulary() < Vocabulary::FOURTH || self.recovery.guards.named_at == 0 {
+            let open = self.erasures.incomplete_since(log_index).collect_vec();
+            return self.note_given_back(open.into_iter());
+        }
+        let end = self.erasures.end_of_incomplete_by(log_index);
+        let left = self.erasures.restate_before(end, RESTATED_MAX);
+        // A halt can date an erasure anew, so that it seems newer than those that follow it.
+        let accepted = |index| self.erasures.all().at(index).1.accepted;
+        let last_late = left.map(|index| accepted(index).max(self.recovery.resumed_at));
+        self.recovery.restating = Restating {
+            next: left,
+            last_late: last_late.unwrap_or(0),
+            end: Reach::default(),
+        };
+    }
+
+    /// See [`Event::Restate`](tamsin_protocol::Event::Restate).
+    pub(crate) fn restate_more(&mut self) {
+        if let Some(newest) = self.recovery.restating.next {
+            self.recovery.restating.next = self.erasures.restate_before(newest + 1, RESTATED_MAX);
+            if !self.is_restating() {
+                self.recovery.restating.end = self.reach();
+            }
+        }
+    }
+
+    /// Whether the last era has further batches to restate.
+    pub fn is_restating(&self) -> bool {
+        self.recovery.restating.next.is_some()
+    }
+
+    /// Whether the history up to `reach` has all the last era's batches after the first, and the completions
+    /// of the erasures that those have left out.
+    pub fn has_later_batches_within(&self, reach: Reach) -> bool {
+        !self.is_restating() && reach.covers(self.recovery.restating.end)
+    }
+
+    /// Whether an erasure that was accepted at `log_index` needs no batch after the last era's first.
+    pub fn needs_no_later_batch(&self, log_index: LogIndex) -> bool {
+        self.recovery.restating.last_late < log_index
+    }
+}
