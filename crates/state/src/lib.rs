@@ -18,6 +18,7 @@ use std::collections::BTreeSet;
 
 pub use across::erasures::further_holders::FurtherHolder;
 pub use across::recovery::keepers::{KEEPERS_MAX, is_quorum, meets_every_quorum, quorum_of};
+pub use across::recovery::restating::RESTATED_MAX;
 pub use across::serving::lost_leases::lease_witnesses;
 use erasures::late_holdings::Moment;
 pub use erasures::{Age, Erasure, ErasureKey, Erasures, Fence, OwedListing, STEP_ERASURES};
@@ -235,6 +236,7 @@ impl State {
             }
             Event::LongRequest(request) => self.persons.take_rows(log_index, request),
             Event::BeginEra => {}
+            Event::Restate => self.restate_more(),
             Event::RowsWritten(rows) => self.persons.note_rows_written(log_index, rows),
             Event::RowsEnded(request) => self.persons.end_rows(log_index, *request),
             Event::ShowDrafts { site, links } => self.show_drafts(log_index, *site, links),

@@ -17,6 +17,7 @@ mod members;
 mod persons;
 mod purges;
 mod read_ahead;
+mod restating;
 mod roster_digests;
 mod rosters;
 #[cfg(test)]
