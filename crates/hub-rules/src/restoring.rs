@@ -68,6 +68,8 @@ impl EntryBuilder<'_> {
                 }
             }
         }
+        let erasures = accounts.iter().map(|it| it.request.pseudonym).dedup();
+        state.read_returned_ahead(erasures);
         starts.retain(|_, start| state.lacks_start(*start));
         if !starts.is_empty() {
             self.events

@@ -53,19 +53,31 @@ impl EarlierCompletions {
         completed_ms: u64,
         through: LogIndex,
     ) -> impl Iterator<Item = SiteId> {
-        let later = self.unsure.starting_at((completed_ms, SiteId(0)));
-        later
-            .take_while(move |&((time_ms, _), _)| time_ms == completed_ms)
-            .filter_map(move |((_, site), returned)| (returned <= through).then_some(site))
+        let sites = self.unsure.group((completed_ms, SiteId(0)), |key| key.0);
+        sites.filter_map(move |((_, site), returned)| (returned <= through).then_some(site))
     }
 
     pub(crate) fn of(
         &self,
         pseudonym: Pseudonym,
     ) -> impl Iterator<Item = (Option<SiteId>, CompletionTimes)> {
-        let entries = self.times.starting_at((pseudonym, None));
-        entries.map_while(move |((found, holder), times)| {
-            (found == pseudonym).then_some((holder, times))
-        })
+        let entries = self.times.group((pseudonym, None), |key| key.0);
+        entries.map(|((_, holder), times)| (holder, times))
+    }
+
+    /// Reads ahead the accounts of these identifiers, and the times of their holders.
+    pub(crate) fn read_ahead(&self, identifiers: impl Iterator<Item = Pseudonym> + Clone) {
+        self.accounts.read_ahead(identifiers.clone());
+        (self.times).read_groups_ahead(identifiers.map(|id| (id, None)), |key| key.0);
+    }
+
+    /// When `holder` had done its part for `pseudonym`. This reads all its holders, whom other questions need too.
+    pub(crate) fn times_of(
+        &self,
+        pseudonym: Pseudonym,
+        holder: Option<SiteId>,
+    ) -> Option<CompletionTimes> {
+        let mut holders = self.of(pseudonym);
+        holders.find_map(|(other, times)| (other == holder).then_some(times))
     }
 }

@@ -24,6 +24,14 @@ use crate::{ErasureKey, State};
 
 /// Taking back what the ledger has lost.
 impl State {
+    /// Reads side by side what has come back of these erasures, and whether the ledger has them.
+    pub fn read_returned_ahead(&self, erasures: impl Iterator<Item = Pseudonym> + Clone) {
+        if self.epoch() > 0 {
+            self.erasures.read_indexes_ahead(erasures.clone());
+            self.recovery.earlier_completions.read_ahead(erasures);
+        }
+    }
+
     pub(crate) fn restore_completion(&mut self, completion: Completion) {
         if self.is_earliest(&completion) {
             let key = (completion.pseudonym, completion.holder);
@@ -100,8 +108,8 @@ impl State {
 
     /// Whether `completion` is earlier than any that the ledger knows of.
     fn is_earliest(&self, completion: &Completion) -> bool {
-        let key = (completion.pseudonym, completion.holder);
-        let restored = self.recovery.earlier_completions.times.get(key);
+        let earlier = &self.recovery.earlier_completions;
+        let restored = earlier.times_of(completion.pseudonym, completion.holder);
         let restored_ms = restored.map(|times| times.completed_ms);
         let erasure = self.erasures.get(completion.pseudonym);
         let erasure = erasure.filter(|_| self.earlier_ending(completion.pseudonym).is_none());
@@ -175,8 +183,8 @@ impl State {
     /// Whether a hospital held `pseudonym` in a lost history. It may have lost its disk since.
     pub(crate) fn was_surely_held_earlier(&self, pseudonym: Pseudonym) -> bool {
         let mut completions = self.recovery.earlier_completions.of(pseudonym);
-        self.recovery.held_earlier.get(pseudonym).is_some()
-            || completions.any(|(holder, _)| holder.is_some())
+        completions.any(|(holder, _)| holder.is_some())
+            || self.recovery.held_earlier.get(pseudonym).is_some()
     }
 
     /// Whether a hospital held `key` in any history.
@@ -262,6 +270,7 @@ impl State {
         let completed = self.erasures.completed_after(completions_before);
         let lacks_outcome = |&erased: &Located| self.erasures.at(erased).completed == now.log_index;
         let completed = completed.filter(lacks_outcome).collect_vec();
+        self.read_returned_ahead(completed.iter().map(|erased| erased.pseudonym));
         // Nearly all of a storm were held, and have no earlier history.
         let is_plain = |&erased: &Located| {
             self.earlier_completion(erased.pseudonym).is_none() && self.was_ever_held(erased)
@@ -403,8 +412,7 @@ impl State {
         let receipt = self
             .recovery
             .earlier_completions
-            .times
-            .get((identifier, Some(site)));
+            .times_of(identifier, Some(site));
         // The ledger takes no receipt for an erasure whose completion it has not lost.
         let kept_ms = self.time_ms(other.completed);
         let was_kept = kept_ms.is_some_and(|kept_ms| kept_ms <= earlier.completed_ms)
@@ -428,8 +436,7 @@ impl State {
         let receipt = self
             .recovery
             .earlier_completions
-            .times
-            .get((identifier, Some(site)));
+            .times_of(identifier, Some(site));
         let times = receipt.zip(self.completed_ms(erasure));
         let mut person = self.erasures.covered_members(erasure);
         times.is_some_and(|(receipt, completed_ms)| receipt.completed_ms <= completed_ms)

@@ -145,6 +145,7 @@ impl State {
         let all = self.erasures.all();
         let waiting = all.len() - self.erasures.unassigned()..all.len();
         let pseudonyms = Vec::from_iter(waiting.take(count).map(|index| all.at(index).0));
+        self.read_returned_ahead(pseudonyms.iter().copied());
         self.erasures.assign_some(now.log_index, count);
         self.find_late_holders(now, &pseudonyms);
     }

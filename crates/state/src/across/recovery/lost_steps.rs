@@ -65,9 +65,8 @@ impl State {
             matches!(listing, RosterStatus::Purged | RosterStatus::Attested)
         };
         let purges = &self.recovery.earlier_completions.purges;
-        let returned = purges.starting_at((identifier, SiteId(0)));
-        let returned =
-            returned.map_while(|((found, site), ())| (found == identifier).then_some(site));
+        let returned = purges.group((identifier, SiteId(0)), |key| key.0);
+        let returned = returned.map(|((_, site), ())| site);
         let sites = self.holders_of(erased).filter(has_purged).chain(returned);
         let detail = |site| Subject::Detail(CompletionDetail::Purged { identifier, site });
         sites.sorted().dedup().map(detail).collect()
@@ -76,8 +75,8 @@ impl State {
     /// Whether a receipt shows that `site` had purged `identifier` in a lost history.
     pub(crate) fn had_purged(&self, identifier: Pseudonym, site: SiteId) -> bool {
         let earlier = &self.recovery.earlier_completions;
-        earlier.purges.get((identifier, site)).is_some()
-            || earlier.times.get((identifier, Some(site))).is_some()
+        earlier.times_of(identifier, Some(site)).is_some()
+            || earlier.purges.get((identifier, site)).is_some()
     }
 
     /// The identifiers and holders that a returned purge of `erasure` did not cover.
