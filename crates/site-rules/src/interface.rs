@@ -283,6 +283,9 @@ pub enum Trouble {
     /// Another site found the ledger rolled back.
     #[error("the ledger was rolled back, and waits for every site to vouch; see `tamsin recover`")]
     Halted,
+    /// The same, once the recovery has taken a while.
+    #[error("the ledger was rolled back, and is being recovered: {0}; see `tamsin recover`")]
+    Recovering(tamsin_protocol::RecoveryProgress),
     /// These hospitals were left out of a recovery, and may have the only copy of a request.
     #[error(
         "the ledger was rolled back, and {names} may have the only copies of acknowledged erasure \

@@ -532,7 +532,9 @@ impl Site {
         };
         let of_ledger = self.core.trouble.as_ref().or(of_session).cloned();
         match of_ledger {
-            None | Some(Trouble::Halted) => self.core.trail.trouble().or(of_ledger),
+            None | Some(Trouble::Halted | Trouble::Recovering(_)) => {
+                self.core.trail.trouble().or(of_ledger)
+            }
             _ => of_ledger,
         }
     }

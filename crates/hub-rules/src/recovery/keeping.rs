@@ -19,6 +19,7 @@ use tamsin_state::{
 use super::continuity::Continuity;
 use super::flight::Flight;
 use super::pages::{Load, Pages};
+use super::progress::Progress;
 use super::spares::{self, PROMPT_MS, SPARE_WAIT_MS};
 use crate::settings::GRACE_MS;
 
@@ -104,6 +105,7 @@ pub(crate) struct Keeping {
     savers: BTreeMap<SiteId, Saver>,
     pages: Pages,
     pub(crate) continuity: Continuity,
+    pub(crate) progress: Progress,
     /// How far a quorum of keepers has saved the history.
     pub(super) kept: Mark,
     /// The same for replies about erasures that [need no later batch](State::needs_no_later_batch) of the era.
@@ -132,6 +134,7 @@ impl Keeping {
             savers: BTreeMap::new(),
             pages: Pages::new(key, state.reach()),
             continuity: Continuity::new(state, now),
+            progress: Progress::default(),
             kept: Mark { size, reach },
             kept_of_newest: Mark { size, reach },
             has_inherited: false,

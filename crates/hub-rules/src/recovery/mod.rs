@@ -27,6 +27,7 @@ mod keeping;
 mod left_out;
 mod naming;
 mod pages;
+mod progress;
 mod returning_rosters;
 mod saved;
 mod spares;

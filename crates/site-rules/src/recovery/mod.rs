@@ -153,6 +153,11 @@ impl Recovery {
         match (message, &self.step) {
             (ToSite::Head { head, proof }, _) => return self.history.extend(core, head, &proof),
             (ToSite::Awaiting(sites), _) => core.trouble = Some(Trouble::LacksCopies(sites)),
+            (ToSite::Recovering(progress), _) => {
+                if let Some(Trouble::Halted | Trouble::Recovering(_)) = core.trouble {
+                    core.trouble = Some(Trouble::Recovering(progress));
+                }
+            }
             (ToSite::UnknownLoss, _) if self.history.may_lack_write_off(core) => {}
             (ToSite::UnknownLoss, _) => core.set_unknown_loss(true),
             (ToSite::QuotasUsedUp(quotas), _) => core.quotas_used_up = quotas,
