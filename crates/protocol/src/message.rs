@@ -466,6 +466,8 @@ pub enum ToSite {
     /// The hubs have started cold, and nobody is welcomed until more of these members are heard.
     /// After a welcome, it means that the halt cannot end without them.
     Awaiting(Vec<SiteId>),
+    /// How far a long halt has come.
+    Recovering(crate::RecoveryProgress),
     /// The ledger has lost nothing that was reported, so the welcome had all that the site ever confirmed.
     Whole,
     /// The site has said [`Call::NoteUnknownLoss`], and no operator has written that off.

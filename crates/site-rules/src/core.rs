@@ -97,6 +97,8 @@ pub(super) struct Pending {
     pub(super) deadline: Millis,
     /// How far signs of a working quorum may put the deadline off.
     latest_deadline: Millis,
+    /// When there was last such a sign, while it waited.
+    quorum_seen_at: Option<Millis>,
 }
 
 /// The enrolments that this site may have to take back.
@@ -350,6 +352,7 @@ impl Core {
                 request,
                 deadline: now + DEADLINE_MS + wait_ms,
                 latest_deadline: now + time_for_list(orders, DEADLINE_MS) + wait_ms,
+                quorum_seen_at: None,
             },
         );
         if self.requests.len() > REQUESTS_MAX {
@@ -362,6 +365,7 @@ impl Core {
     pub(super) fn give_long_lists_time(&mut self, now: Millis) {
         for pending in self.requests.values_mut() {
             pending.deadline = (now + DEADLINE_MS).clamp(pending.deadline, pending.latest_deadline);
+            pending.quorum_seen_at = Some(now);
         }
     }
 
@@ -378,10 +382,13 @@ impl Core {
             .iter()
             .filter(|(_, pending)| is_blocked(&pending.request) || now >= pending.deadline);
         for id in expired.map(|(&id, _)| id).collect::<Vec<_>>() {
-            let reason = blocker.as_ref().map_or(
-                "no quorum of hubs answered in time".into(),
-                Trouble::to_string,
-            );
+            let delay = match self.requests[&id].quorum_seen_at {
+                Some(at) if now < at + DEADLINE_MS / 2 => {
+                    "the hubs are up, but the leader or the link to it was too busy to answer in time"
+                }
+                _ => "no quorum of hubs answered in time",
+            };
+            let reason = blocker.as_ref().map_or(delay.into(), Trouble::to_string);
             self.give_up(id, reason);
         }
     }

@@ -244,6 +244,7 @@ impl Session {
                 (self.fetching).receive(core, page, replaces_all, &omissions)?;
                 self.fetching.advance(core, now, self.history.head);
             }
+            ToSite::Recovering(_) => {}
             ToSite::Attested(root) => {
                 let pseudonyms = self.attesting.remove(&root).unwrap_or_default();
                 pseudonyms

@@ -289,6 +289,10 @@ impl LeaderState {
         self.keeping.advance(state);
         outputs.extend(self.confirmations.release(state, &self.keeping, now));
         self.release_counts(state, outputs, now);
+        if let Some(progress) = self.keeping.progress.take_report(state, now) {
+            let welcomed = self.sessions.values().filter(|it| it.is_welcomed());
+            outputs.extend(welcomed.map(|it| Output::Send(it.link, ToSite::Recovering(progress))));
+        }
     }
 
     fn send_pages(&mut self, state: &State, outputs: &mut Vec<Output>, now: Millis) {
