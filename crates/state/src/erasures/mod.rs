@@ -4,11 +4,13 @@
 
 mod accepting;
 mod completing;
+mod debts;
 mod fence_hold;
 mod fences;
 mod holders;
 mod holdings;
 mod holds;
+mod index_set;
 mod indexes;
 pub(crate) mod late_holdings;
 mod lists;
@@ -25,6 +27,7 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 pub(crate) use holds::Hold;
 use imbl::OrdSet;
@@ -33,8 +36,9 @@ pub(crate) use located::Located;
 pub(crate) use purges::Purge;
 use serde::{Deserialize, Serialize};
 use tamsin_protocol::{Finding, LogIndex, Position, Pseudonym, SiteId, StaysDigest, Tag};
-use tamsin_tables::{Key, List, Map, Value, tables};
+use tamsin_tables::{List, Map, tables};
 
+use self::index_set::IndexSet;
 use self::late_holdings::Addenda;
 use self::persons::ErasedPersons;
 pub use self::roster_digests::OwedListing;
@@ -113,9 +117,6 @@ impl Erasure {
 /// recovery accepts requests again in the order in which the sites return.
 pub type Age = (u64, usize);
 
-/// A set of indexes in `Erasures::all`. Every site has two, so each keeps few rows in memory.
-type IndexesOfSite = Map<u32, (), { 1 << 12 }>;
-
 /// The erasures that name one site.
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct PendingErasures {
@@ -123,14 +124,14 @@ struct PendingErasures {
     /// How many of them have ever been of a patient, and not of one stay.
     count: u64,
     /// The indexes of all that there have ever been.
-    held: IndexesOfSite,
+    held: IndexSet,
     /// The ids of those that are of single stays.
     stays: Map<Pseudonym, (), { 1 << 12 }>,
     stays_digest: StaysDigest,
     /// Those that the site's slot may still owe something to, oldest first.
-    uncleared: VecDeque<(LogIndex, usize)>,
+    uncleared: Arc<VecDeque<(LogIndex, usize)>>,
     /// The indexes in `Erasures::all` of those that the site has not attested.
-    owed: BTreeSet<usize>,
+    owed: Arc<BTreeSet<usize>>,
 }
 
 tables!(PendingErasures: held, stays);
@@ -145,9 +146,9 @@ pub struct Erasures {
     /// How many of `all` have been assigned to their holders.
     assigned: usize,
     /// The indexes in `all` of those that were asked for, and are not complete.
-    open: BTreeSet<usize>,
+    open: Arc<BTreeSet<usize>>,
     /// The [`Age`] of each of `open`, and the log index at which it was last opened.
-    open_by_age: BTreeMap<Age, LogIndex>,
+    open_by_age: Arc<BTreeMap<Age, LogIndex>>,
     /// The indexes of the incomplete erasures that were not asked for.
     open_linked: BTreeSet<usize>,
     /// The indexes of those that were asked for and are complete, in order of completion.
@@ -156,7 +157,7 @@ pub struct Erasures {
     completions: List<u32>,
     /// Those of `open_by_age` that may not have been complete in a lost history. After a recovery,
     /// the others are nearly all, and counting the overdue must not go through them.
-    aging: BTreeSet<Age>,
+    aging: Arc<BTreeSet<Age>>,
     persons: ErasedPersons,
     /// The position and index of each of [`ErasedPersons::unresolved`].
     unresolved_in_order: BTreeSet<(Position, usize)>,
@@ -169,17 +170,11 @@ pub struct Erasures {
     holders: Map<Pseudonym, holdings::Holders, { 1 << 20 }>,
     /// The digests of each site's roster, by the site and the number of the row.
     roster_digests: Map<(SiteId, u16), roster_digests::DigestRow, { 1 << 15 }>,
-    /// The holders of each assigned erasure that have yet to retrain.
-    debtors: Map<(u32, SiteId), holdings::Counted>,
-    /// Where each holder attested that. The erasure's index takes far less room than its pseudonym.
-    attestations: Map<(u32, SiteId), LogIndex>,
-    /// Where a holder attested its purge, if it did so before it had retrained.
-    purges: Map<(u32, SiteId), LogIndex>,
-    /// The sites whose attestation says that they had only enrolled the patient, and stored nothing.
-    nothing_stored: Map<(u32, SiteId), ()>,
+    /// The holders of each assigned erasure.
+    debts: debts::Debts,
     pending: BTreeMap<SiteId, PendingErasures>,
     /// For each site, the indexes of the erasures that it has asked for, in any account of them.
-    asked_by: BTreeMap<SiteId, IndexesOfSite>,
+    asked_by: BTreeMap<SiteId, IndexSet>,
     /// The sites whose rosters may lack somebody. Each counts as a holder of everyone, so nothing
     /// completes.
     unknown_rosters: BTreeSet<SiteId>,
@@ -191,8 +186,6 @@ pub struct Erasures {
     /// Since when those are two or more. A confirmed link may have no other keepers, so what is fenced
     /// meanwhile is not called so: it may have an identifier that the ledger lacks.
     lacks_links_since: Option<LogIndex>,
-    /// For each erasure that has holders and awaits a fence, how many slots stand in its way.
-    tainted_slots: BTreeMap<usize, u16>,
     /// For each erasure whose fence waits for charts to be [set aside](crate::across::persons::set_aside), for how
     /// many orders to their holders it waits.
     fence_delays: BTreeMap<usize, u32>,
@@ -234,10 +227,7 @@ tables!(
     changes,
     holders,
     roster_digests,
-    debtors,
-    attestations,
-    purges,
-    nothing_stored,
+    debts,
     pending,
     asked_by,
     earlier_fences,
@@ -275,13 +265,4 @@ impl Erasures {
         let from_start = self.indexes.starting_at(*range.start());
         from_start.map_while(move |(id, _)| range.contains(&id).then_some(id))
     }
-}
-
-/// Every site's entry for `key`.
-fn by_site<K: Key, V: Value, const KEPT: usize>(
-    map: &Map<(K, SiteId), V, KEPT>,
-    key: K,
-) -> impl Iterator<Item = (SiteId, V)> {
-    let entries = map.group((key, SiteId(0)), |(key, _)| key);
-    entries.map(|((_, site), value)| (site, value))
 }
