@@ -215,3 +215,73 @@ fn name_from(hasher: &blake3::Hasher) -> CopyName {
     hasher.finalize_xof().fill(&mut name);
     name
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::{Completion, CompletionTimes, ErasureRequest, SiteId};
+
+    const KEY: ReceiptKey = ReceiptKey([3; 32]);
+
+    fn subject((kind, patient, site): (u8, u8, u8)) -> Sent {
+        let (pseudonym, holder) = (Pseudonym([patient; 16]), SiteId(site.into()));
+        let times = CompletionTimes {
+            completed_ms: 3,
+            purged_ms: 2,
+            fenced_ms: 1,
+        };
+        let subject = match kind {
+            0 => Subject::Request(ErasureRequest::new(pseudonym, site.into())),
+            1 => Subject::Held(pseudonym),
+            2 => Subject::Enrolled(holder, pseudonym),
+            _ => Subject::Completion(Completion {
+                pseudonym,
+                holder: Some(holder),
+                times,
+            }),
+        };
+        (subject, Some([site; 4]))
+    }
+
+    fn receipts(subjects: &[Sent]) -> Option<Vec<Receipt>> {
+        let issue = |&(subject, sender): &Sent| KEY.issue(subject, sender);
+        Some(subjects.iter().map(issue).collect())
+    }
+
+    proptest! {
+        #[test]
+        fn a_batch_opens_to_its_subjects_in_order_and_not_at_all_if_a_bit_has_changed(
+            picks in prop::collection::vec((0..4_u8, 0..9_u8, 0..3_u8), 1..60),
+            bit: prop::sample::Index,
+        ) {
+            let subjects = Vec::from_iter(picks.into_iter().map(subject));
+            let mut sealed = KEY.seal(subjects.clone()).remove(0);
+            prop_assert_eq!(KEY.unseal(&sealed), receipts(&subjects));
+            let bit = bit.index(8 * sealed.bytes.len());
+            sealed.bytes[bit / 8] ^= 1 << (bit % 8);
+            prop_assert_eq!(KEY.unseal(&sealed), None);
+        }
+    }
+
+    /// Releases d5d8d780, 58204880 and 0718e156 sealed their batches in this way.
+    #[test]
+    fn a_batch_without_sealed_ids_still_opens() {
+        let stream = |purpose: &[u8], input: &[u8], output: &mut [u8]| {
+            let mut hasher = blake3::Hasher::new_keyed(&KEY.0);
+            hasher
+                .update(purpose)
+                .update(input)
+                .finalize_xof()
+                .fill(output);
+        };
+        let subjects = Vec::from_iter([(0, 1, 1), (1, 1, 1), (3, 2, 2)].map(subject));
+        let (packed, mut name, mut key) = (pack(&encode(&subjects)), [0; 12], [0; 32]);
+        stream(b"tamsin copy name 1", &packed, &mut name);
+        stream(b"tamsin copy keys 2", &name, &mut key);
+        let (turn, bytes) = (Turn::Requests, encrypt(&key, &packed).into());
+        let sealed = SealedCopies { turn, name, bytes };
+        assert_eq!(KEY.unseal(&sealed), receipts(&subjects));
+    }
+}

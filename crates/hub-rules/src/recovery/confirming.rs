@@ -145,13 +145,13 @@ fn oldest_lone_request(message: &ToSite) -> Option<LogIndex> {
     else {
         return None;
     };
-    let accepted_at = |status: Option<&ErasureStatus>| {
-        let is_lone = |status: &&ErasureStatus| {
-            status.identifiers == 1 && status.drafts.is_empty() && status.unfinished.is_empty()
-        };
-        Some(status.filter(is_lone)?.asker.taken_in)
+    let accepted_at = |(status, _): (&ErasureStatus, _)| {
+        let is_lone =
+            status.identifiers == 1 && status.drafts.is_empty() && status.unfinished.is_empty();
+        is_lone.then_some(status.asker.taken_in)
     };
-    statuses.unnamed().map(accepted_at).min()?
+    let oldest = statuses.counted().map(accepted_at).min()?;
+    oldest.filter(|_| statuses.has_all())
 }
 
 /// Whether `site` is a quorum by itself, as one of two hospitals at most. It saves the head and its
