@@ -3,9 +3,10 @@
 use std::collections::HashMap;
 
 use itertools::Itertools;
-use tamsin_protocol::{Bookmark, Pseudonym, Reach, Subject};
+use tamsin_protocol::{Bookmark, LogIndex, Pseudonym, Reach, Subject, Vocabulary};
 
 use crate::across::erasures::reports::Reporter;
+use crate::log::timeline::as_of;
 use crate::persons::links::Change;
 use crate::{ErasureKey, State};
 
@@ -37,9 +38,19 @@ impl State {
     /// The keepers need new copies of these requests, with all that sites have given back about them.
     /// A ledger that never had keepers counts nothing, so earlier releases' bookmarks keep their meaning.
     pub(crate) fn note_given_back(&mut self, pseudonyms: impl Iterator<Item = Pseudonym>) {
+        // A halted ledger has no keepers, so it has yet to seal any request that it has accepted in this halt.
+        let halted_at =
+            as_of(self.recovery.epochs(), LogIndex::MAX).map(|(log_index, _)| log_index);
+        let halted_at =
+            halted_at.filter(|_| self.is_halted() && self.vocabulary() >= Vocabulary::FOURTH);
         for pseudonym in pseudonyms.dedup() {
             self.erasures.note_news(pseudonym);
-            if self.recovery.guards.named_at > 0 {
+            let is_unsealed = |at| {
+                self.erasures
+                    .get(pseudonym)
+                    .is_some_and(|it| it.accepted > at)
+            };
+            if self.recovery.guards.named_at > 0 && !halted_at.is_some_and(is_unsealed) {
                 self.erasures.note_change(pseudonym);
             }
         }
