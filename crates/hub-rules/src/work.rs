@@ -59,7 +59,9 @@ const SCAN_WORK: Work = 1 << 10;
 /// Writing so many bytes to the ledger is one unit of work.
 const WRITTEN_BYTES: usize = 64;
 /// So is opening so many bytes of compressed copies, and putting back what they have.
-const COPIED_BYTES: usize = 8;
+const COPIED_BYTES: usize = 4;
+/// Checking a receipt, and putting back what it has.
+const RECEIPT_WORK: Work = 3;
 
 /// A hub has the rows of about this many of the newest erasures in memory.
 const RECENT_ERASURES: usize = 1 << 17;
@@ -110,6 +112,7 @@ pub(super) fn least_work(state: &State, site: SiteId, call: &Call, bytes: usize)
         Call::Query(Query::Erasures { .. }) | Call::CheckTrail(_) => named * STATUS_WORK,
         Call::Query(_) | Call::Link(_) => named * PAIR_WORK,
         Call::Enrol { .. } => named * ENROLMENT_WORK,
+        Call::RestoreRequests(_) | Call::RestoreLists(_) => named * RECEIPT_WORK,
         Call::RestoreCopies(copies) => SealedCopies::bytes_of(copies) / COPIED_BYTES,
         Call::Erase(orders) => orders.iter().map(least_work_of_order).sum(),
         _ => named,

@@ -11,7 +11,7 @@ use crate::entry_builder::{DeferredReply, EntryBuilder, SHARE_BYTES};
 use crate::portions::Portion;
 use crate::session::Session;
 use crate::turns::{Clocks, Rank};
-use crate::work::{Budget, Lane, Work, work_of_attestation};
+use crate::work::{Budget, Lane, Work, least_work, work_of_attestation};
 
 /// A long list is turned away if it would wait for the work of this many of the longest. Its site then hears so
 /// at once, and not when its time is up. A hospital's own lists count twice, so that it cannot fill the line.
@@ -162,6 +162,12 @@ impl LeaderState {
             }
             let session = self.sessions.get_mut(&site).expect("it has a call");
             let waiting = session.calls.at(place);
+            // Every keeper gives back the same copies, and only the first of them is any work.
+            if let Call::RestoreCopies(copies) = &mut waiting.call {
+                copies.retain(|sealed| !self.taken_back.contains(&sealed.name));
+                let work = least_work(entry.state, site, &waiting.call, 0).max(self.budget.call());
+                (waiting.least_work, waiting.work) = (work, work);
+            }
             if !round.has_room_for(waiting.work) {
                 round.is_full = true;
                 return;
@@ -195,16 +201,9 @@ impl LeaderState {
     ) {
         let session = self.sessions.get_mut(&site).expect("it had a call");
         let link = session.link;
-        match (&mut call, &portion) {
-            (Call::Erase(orders), Some(portion)) => {
-                session.cut_lists +=
-                    usize::from(orders.len() - portion.first > self.budget.short_call);
-                portion.cut(orders);
-            }
-            (Call::RestoreCopies(copies), _) => {
-                copies.retain(|sealed| !self.taken_back.contains(&sealed.name));
-            }
-            _ => {}
+        if let (Call::Erase(orders), Some(portion)) = (&mut call, &portion) {
+            session.cut_lists += usize::from(orders.len() - portion.first > self.budget.short_call);
+            portion.cut(orders);
         }
         if entry.state.is_halted() {
             self.left_out.hear_call(site, &call);

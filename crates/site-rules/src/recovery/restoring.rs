@@ -3,7 +3,9 @@
 
 use std::collections::VecDeque;
 
-use tamsin_protocol::{Call, CallId, LISTED_MAX, ListReceipt, Receipt, ToHub, Turn};
+use tamsin_protocol::{
+    Call, CallId, LISTED_MAX, ListReceipt, RESTORED_BYTES, Receipt, SealedCopies, ToHub, Turn,
+};
 
 use crate::core::Core;
 use crate::interface::{Output, Recalled};
@@ -17,6 +19,8 @@ pub(crate) struct Restoring {
     turns: &'static [Turn],
     /// Where the copies of the present turn go on, unless they have all been given back.
     copies_from: Option<u64>,
+    /// Those that were read, and have yet to be given back.
+    copies: VecDeque<SealedCopies>,
     receipts: VecDeque<Receipt>,
     /// Their requests follow no link, so they can come last.
     lists: VecDeque<ListReceipt>,
@@ -32,6 +36,7 @@ impl Restoring {
             gives_copies,
             turns: &[Turn::Withdrawals, Turn::Links, Turn::Requests],
             copies_from: gives_copies.then_some(0),
+            copies: VecDeque::new(),
             receipts: VecDeque::new(),
             lists: VecDeque::new(),
             call: None,
@@ -54,10 +59,7 @@ impl Restoring {
             }
             Recalled::Unreadable(_) => return,
             Recalled::Copies(copies, next) => {
-                self.copies_from = next;
-                if !copies.is_empty() {
-                    return self.send(core, Call::RestoreCopies(copies));
-                }
+                (self.copies, self.copies_from) = (copies.into(), next)
             }
         }
         self.go_on(core);
@@ -66,6 +68,10 @@ impl Restoring {
     /// Takes the next step, now that the last is done.
     pub(crate) fn go_on(&mut self, core: &mut Core) {
         self.call = None;
+        if !self.copies.is_empty() {
+            let copies = self.take_copies();
+            return self.send(core, Call::RestoreCopies(copies));
+        }
         while let [turn, later @ ..] = self.turns {
             if let Some(from) = self.copies_from {
                 return core.outputs.push(Output::RecallCopies(*turn, from));
@@ -81,6 +87,18 @@ impl Restoring {
             }
             (self.turns, self.copies_from) = (later, self.gives_copies.then_some(0));
         }
+    }
+
+    /// A page can have a whole storm, and the leader takes each call in one step.
+    fn take_copies(&mut self) -> Vec<SealedCopies> {
+        let (mut copies, mut bytes) = (Vec::new(), 0);
+        while let Some(batch) = self.copies.pop_front_if(|batch| {
+            bytes += SealedCopies::bytes_of([&*batch]);
+            copies.is_empty() || bytes <= RESTORED_BYTES
+        }) {
+            copies.push(batch);
+        }
+        copies
     }
 
     fn take_lists(&mut self) -> Vec<ListReceipt> {
