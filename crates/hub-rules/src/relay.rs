@@ -302,11 +302,12 @@ impl Relay {
         let Basis::Sent(before) = basis else {
             return Arc::new(self.update(basis, |_, _| false));
         };
-        if !self.updates.contains_key(&before.log_index) {
-            let update = Arc::new(self.update(basis, |_, _| false));
-            self.updates.insert(before.log_index, update);
+        if let Some(update) = self.updates.get(&before.log_index) {
+            return Arc::clone(update);
         }
-        Arc::clone(&self.updates[&before.log_index])
+        let update = Arc::new(self.update(basis, |_, _| false));
+        self.updates.insert(before.log_index, Arc::clone(&update));
+        update
     }
 
     /// Only lists the covers that `reader` can collect, if it `is_worth` that for so many bytes. Those

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use tamsin_protocol::{Digest, LogIndex, Millis, ShelvedCover, SiteId, WantedCover};
 
-use super::shelves::{Delivery, Want, Wants};
+use super::wants::{Delivery, Want, Wants};
 
 pub(super) struct Ahead {
     /// See [`ToSite::Round`](tamsin_protocol::ToSite::Round).

@@ -12,7 +12,8 @@ use tamsin_protocol::{
 
 use super::ahead::Ahead;
 use super::interface::Output;
-use super::shelves::{Delivery, LEASE_DIVISOR, Shelves, Want, Wants};
+use super::shelves::{LEASE_DIVISOR, Shelves};
+use super::wants::{Delivery, Want, Wants};
 
 /// A version whose covers are on their way.
 struct Awaited {

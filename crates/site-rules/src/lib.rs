@@ -30,6 +30,7 @@ mod shelving;
 mod trail_check;
 mod unenrolling;
 mod versions;
+mod wants;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -58,9 +59,9 @@ pub use self::memory::{Memory, Note, Unwritten};
 use self::recovery::{History, Recovery};
 use self::serving::Serving;
 use self::session::Session;
-use self::shelves::Source;
 pub use self::trail_check::{OpenedTrail, TrailPage};
 use self::versions::Versions;
+use self::wants::Source;
 
 /// How often a site asks for a lease, which is also how the hub knows that it lives.
 const ASK_MS: Millis = 200;

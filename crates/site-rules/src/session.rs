@@ -18,8 +18,8 @@ use super::interface::{Disk, Output, Recalled, Trouble, Verdict};
 use super::recovery::{History, Restoring};
 use super::reports::StatedLoss;
 use super::reprieves::Reprieves;
-use super::shelves::Source;
 use super::shelving::Shelving;
+use super::wants::Source;
 
 /// How long a purge waits for its retraining, so that one signature can cover both. A learner that
 /// subtracts needs a few milliseconds.

@@ -11,6 +11,7 @@ use tamsin_protocol::{
 
 use super::ahead::Ahead;
 use super::interface::Output;
+use super::wants::{Delivery, Source, Want, Wants};
 
 /// A hub from which nothing has arrived for this long is no longer waited for.
 const SILENCE_MS: Millis = 500;
@@ -25,13 +26,6 @@ pub(super) const LEASE_DIVISOR: Millis = 4;
 const POLL_MS: Millis = 30;
 /// That grows to one part in so many of the round's age.
 const POLL_DIVISOR: Millis = 8;
-
-/// A hub with a shelf.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Source {
-    Follower(u8),
-    Leader,
-}
 
 impl Source {
     /// The leader's line also carries the ledger, and all else that an erasure waits for.
@@ -64,33 +58,6 @@ impl Request {
     fn is_overdue(&self, now: Millis) -> bool {
         now >= self.lags_at.min(self.heard_at + SILENCE_MS)
     }
-}
-
-/// A cover that the site lacks.
-pub(super) struct Want {
-    pub(super) which: WantedCover,
-    /// The hubs that have answered without it.
-    pub(super) lacking_at: Vec<Source>,
-}
-
-impl Want {
-    pub(super) fn new(which: WantedCover) -> Self {
-        let lacking_at = Vec::new();
-        Self { which, lacking_at }
-    }
-}
-
-/// By maker.
-pub(super) type Wants = BTreeMap<SiteId, Want>;
-
-/// What a hub has answered.
-pub(super) struct Delivery {
-    pub(super) source: Source,
-    pub(super) wanted: BTreeMap<SiteId, WantedCover>,
-    /// Those of them that it has sent, each with its maker and its digest.
-    pub(super) covers: Vec<(SiteId, Digest, ShelvedCover)>,
-    /// Whether it has looked for all of them.
-    pub(super) is_final: bool,
 }
 
 /// The hubs to which the site is linked.

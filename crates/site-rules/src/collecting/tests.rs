@@ -2,10 +2,12 @@ use tamsin_protocol::sealing::{Body, SealedContribution, SealedPart};
 use tamsin_protocol::{Manifest, Presence, SiteId, ToHub};
 
 use super::*;
-use crate::shelves::Source;
+use crate::wants::Source;
 
 const LEASE_MS: Millis = 28_000;
 const LEADER: u8 = 1;
+
+type Answer = Vec<(SiteId, ShelvedCover)>;
 
 fn cover(maker: SiteId) -> ShelvedCover {
     let base = SealedPart {
@@ -47,7 +49,7 @@ struct Trial {
     /// Whether the site hears the hubs while their answers are on their way.
     is_arriving: bool,
     has: fn(u8, SiteId) -> bool,
-    answers: Vec<(Millis, u8, Vec<(SiteId, ShelvedCover)>)>,
+    answers: Vec<(Millis, u8, Answer)>,
     /// How many covers each hub has sent, and the most in one answer.
     sent: [usize; 3],
     portion: usize,
