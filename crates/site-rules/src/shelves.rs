@@ -5,9 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tamsin_protocol::{
-    Digest, LogIndex, Millis, ShelvedCover, SiteId, ToHub, WantedCover, WantedCovers,
-};
+use tamsin_protocol::{LogIndex, Millis, ShelvedCover, SiteId, ToHub, WantedCover, WantedCovers};
 
 use super::ahead::Ahead;
 use super::interface::Output;
