@@ -364,7 +364,16 @@ impl Slots {
         true
     }
 
-    /// Whether the next version ends the round. One that needs no version ends at once.
+    /// A new leader takes each site's first offer at once, so its version may come before the round is due.
+    fn is_round_mostly_taken(&self, state: &State) -> bool {
+        let owes_offer = |&(site, _): &(SiteId, _)| {
+            (self.sites.get(&site)).is_some_and(|it| it.owes_offer(state, site))
+        };
+        (self.round.as_ref())
+            .is_some_and(|it| 2 * it.holders().filter(owes_offer).count() < it.holders().count())
+    }
+
+    /// Whether the round's version should be made now. A round that needs none ends at once.
     fn is_round_due(&mut self, state: &State, now: Millis) -> bool {
         let is_published = |(site, erased_at)| {
             let oldest = self.sites.get(&site).and_then(|it| it.pending.front());
@@ -426,10 +435,9 @@ impl Slots {
             return None;
         }
         self.readers.set(self.readers(state, now));
-        // A leader's first version waits for every offer in any case.
-        let is_first = self.current.is_none();
-        let ends_round = self.is_round_due(state, now) || (is_first && self.round.is_some());
+        let is_round_due = self.is_round_due(state, now);
         self.take_offers(state, quotas, now);
+        let ends_round = is_round_due || self.is_round_mostly_taken(state);
         let spec = state.plans().serving.spec.name();
         let is_fit = fitness(state, &self.readers);
         let (mut choices, mut withheld, mut taken_in) = (Vec::new(), Vec::new(), Vec::new());
