@@ -411,6 +411,7 @@ impl Relay {
             log_index: self.outline.log_index,
             name: self.name,
             spec: self.spec,
+            behind: None,
             slots: slots.into(),
         };
         let changed_report = |&site: &SiteId| {

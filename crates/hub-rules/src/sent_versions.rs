@@ -26,8 +26,8 @@ pub(super) struct SentVersions {
     received: LogIndex,
     /// Whether the site has been asked to leave its covers with the hubs.
     pub(super) is_shelving: bool,
-    /// While the site collects the covers of the last version, what it had before that.
-    before_listed: Option<Basis>,
+    /// While the site collects the covers of a version, its log index and what the site had before it.
+    listed: Option<(LogIndex, Basis)>,
     /// If it has given such a version up, the digests of the covers that it did collect.
     collected: Option<BTreeSet<Digest>>,
     overtaken: usize,
@@ -50,7 +50,7 @@ impl SentVersions {
         while let Some((sent, _)) = self.under_way.pop_front_if(|(sent, _)| *sent <= log_index) {
             self.received = sent;
         }
-        if self.under_way.is_empty() && self.before_listed.take().is_some() {
+        if (self.listed.take_if(|(listed, _)| *listed <= log_index)).is_some() {
             self.overtaken = usize::from(log_index < watermark) * (self.overtaken + 1);
         }
         before + 1..=self.received
@@ -58,13 +58,17 @@ impl SentVersions {
 
     /// The site has given up the version at `log_index`. Returns whether that one listed covers.
     pub(super) fn note_missed(&mut self, log_index: LogIndex, collected: Vec<Digest>) -> bool {
-        let is_last = self.under_way.back().is_some_and(|it| it.0 == log_index);
-        let Some(before) = self.before_listed.take_if(|_| is_last) else {
+        let Some((_, before)) = self.listed.take_if(|(listed, _)| *listed == log_index) else {
             return false;
         };
-        self.under_way.pop_back();
+        self.under_way.retain(|&(sent, _)| sent < log_index);
         (self.last, self.collected) = (before, Some(collected.into_iter().collect()));
         true
+    }
+
+    /// See [`VersionUpdate::behind`](tamsin_protocol::VersionUpdate::behind).
+    pub(super) fn collecting(&self) -> Option<LogIndex> {
+        self.listed.as_ref().map(|&(log_index, _)| log_index)
     }
 
     /// What to send now, unless the site has been sent this version or its link has no room.
@@ -79,17 +83,22 @@ impl SentVersions {
         if is_sent || !self.has_room() {
             return None;
         }
-        let before = std::mem::replace(&mut self.last, Basis::Sent(Arc::clone(&relay.outline)));
         let update = match self.collected.take() {
-            Some(collected) => relay.enclosing_the_rest(&before, &collected),
-            None if self.is_shelving && self.overtaken < OVERTAKEN_MAX => {
-                relay.listing(&before, reader, is_worth_listing)
+            // A later low watermark keeps the site from installing the version that it is collecting. So
+            // a short one goes right behind that, and the site need not ask for it.
+            None if self.listed.is_some() => {
+                Some(relay.enclosing(&self.last)).filter(|update| is_slight(update))?
             }
-            None => relay.enclosing(&before),
+            Some(collected) => relay.enclosing_the_rest(&self.last, &collected),
+            None if self.is_shelving && self.overtaken < OVERTAKEN_MAX => {
+                relay.listing(&self.last, reader, is_worth_listing)
+            }
+            None => relay.enclosing(&self.last),
         };
+        let before = std::mem::replace(&mut self.last, Basis::Sent(Arc::clone(&relay.outline)));
         match update.listed_bytes {
             0 => self.overtaken = 0,
-            _ => self.before_listed = Some(before),
+            _ => self.listed = Some((update.version.log_index, before)),
         }
         self.under_way
             .push_back((update.version.log_index, update.bytes));
@@ -97,9 +106,14 @@ impl SentVersions {
     }
 
     fn has_room(&self) -> bool {
-        let bytes = self.under_way.iter().map(|&(_, bytes)| bytes);
-        self.before_listed.is_none()
-            && bytes.len() < UNDER_WAY_VERSIONS_MAX
-            && bytes.sum::<usize>() < UNDER_WAY_BYTES_MAX
+        // A list stays unanswered long after it has left the link.
+        let on_link = (self.under_way.iter()).filter(|&&(sent, _)| Some(sent) != self.collecting());
+        self.under_way.len() < UNDER_WAY_VERSIONS_MAX
+            && on_link.map(|&(_, bytes)| bytes).sum::<usize>() < UNDER_WAY_BYTES_MAX
     }
+}
+
+/// Whether `update` may go behind a version that its site could still give up.
+fn is_slight(update: &Update) -> bool {
+    update.bytes < UNDER_WAY_BYTES_MAX && update.keyrings.is_empty() && update.reports.is_empty()
 }

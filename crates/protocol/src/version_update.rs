@@ -19,6 +19,9 @@ pub struct VersionUpdate {
     pub name: Digest,
     /// See [`Version::spec`].
     pub spec: Digest,
+    /// If it was sent before the site had answered a version that lists covers, the log index of that one.
+    /// It then encloses all its covers, and is void if the site gives that one up.
+    pub behind: Option<LogIndex>,
     /// The slots that have changed. The first update of a session has them all.
     pub slots: Arc<[SlotUpdate]>,
 }

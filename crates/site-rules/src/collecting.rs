@@ -15,17 +15,22 @@ use super::interface::Output;
 use super::shelves::{LEASE_DIVISOR, Shelves};
 use super::wants::{Delivery, Want, Wants};
 
+/// No honest leader sends more versions behind one that lists covers.
+const BEHIND_MAX: usize = 8;
+
 /// A version whose covers are on their way.
 struct Awaited {
     version: VersionUpdate,
     since: Millis,
     wants: Wants,
+    /// The later versions that build on it, in order.
+    behind: Vec<VersionUpdate>,
 }
 
 /// What has become of a version.
 pub(super) enum Collected {
-    /// It now encloses all its covers.
-    Whole(VersionUpdate),
+    /// It now encloses all its covers, as do the versions behind it.
+    Whole(Vec<VersionUpdate>),
     /// It is given up. The site keeps the covers with these digests for the next.
     Missed(LogIndex, Vec<Digest>),
 }
@@ -36,6 +41,8 @@ pub(super) struct Collecting {
     awaited: Option<Awaited>,
     /// The covers that have come of those that the last version listed, until a version is whole.
     collected: BTreeMap<Digest, ShelvedCover>,
+    /// The log index of the last version that was given up.
+    missed: Option<LogIndex>,
 }
 
 impl Collecting {
@@ -44,8 +51,29 @@ impl Collecting {
         self.awaited.is_some()
     }
 
+    /// Takes the leader's next version. Returns whether an honest leader could have sent it now.
+    pub(super) fn take(
+        &mut self,
+        now: Millis,
+        version: VersionUpdate,
+        ahead: Option<&Ahead>,
+    ) -> bool {
+        let is_listed = |slot: &SlotUpdate| matches!(slot, SlotUpdate::Listed(..));
+        if let Some(awaited) = &mut self.awaited {
+            let is_possible = version.behind == Some(awaited.version.log_index)
+                && awaited.behind.len() < BEHIND_MAX
+                && !version.slots.iter().any(is_listed);
+            awaited.behind.extend(is_possible.then_some(version));
+            return is_possible;
+        }
+        if version.behind.is_none() || version.behind != self.missed {
+            self.begin(now, version, ahead);
+        }
+        true
+    }
+
     /// Begins to want the covers that `version` lists, unless they are at hand.
-    pub(super) fn begin(&mut self, now: Millis, version: VersionUpdate, ahead: Option<&Ahead>) {
+    fn begin(&mut self, now: Millis, version: VersionUpdate, ahead: Option<&Ahead>) {
         let (mut before, mut wants) = (std::mem::take(&mut self.collected), Wants::new());
         for slot in version.slots.iter() {
             let SlotUpdate::Listed(presence, digest) = *slot else {
@@ -64,6 +92,7 @@ impl Collecting {
             version,
             since: now,
             wants,
+            behind: Vec::new(),
         });
     }
 
@@ -100,10 +129,15 @@ impl Collecting {
             shelves.ask(now, wants, &[], outputs);
             return None;
         }
-        let mut version = self.awaited.take()?.version;
+        let Awaited {
+            mut version,
+            behind,
+            ..
+        } = self.awaited.take()?;
         let lacks = |slot: &SlotUpdate| matches!(slot, SlotUpdate::Listed(_, digest) if !self.collected.contains_key(digest));
         if version.slots.iter().any(lacks) {
             let digests = self.collected.keys().copied().collect();
+            self.missed = Some(version.log_index);
             return Some(Collected::Missed(version.log_index, digests));
         }
         let covers = std::mem::take(&mut self.collected);
@@ -116,7 +150,9 @@ impl Collecting {
         if !covers.is_empty() {
             version.slots = version.slots.iter().map(enclose).collect();
         }
-        Some(Collected::Whole(version))
+        Some(Collected::Whole(
+            [version].into_iter().chain(behind).collect(),
+        ))
     }
 }
 

@@ -271,10 +271,9 @@ impl Session {
                 if !provenance.shows(&version, self.head()) {
                     return Err(Some(Trouble::Forged("the ledger does not have it")));
                 }
-                if self.collecting.is_waiting() {
+                if !(self.collecting).take(now, version, core.shelves.ahead.as_ref()) {
                     return Err(None);
                 }
-                (self.collecting).begin(now, version, core.shelves.ahead.as_ref());
                 return self.take_collected(core, now);
             }
             ToSite::UseShelves => {
@@ -404,10 +403,12 @@ impl Session {
         let (lease_ms, outputs) = (core.lease_ms(), &mut core.outputs);
         match (self.collecting).advance(now, lease_ms, &mut core.shelves, outputs) {
             None => {}
-            Some(Collected::Whole(version)) => {
-                core.shelves.leave_round_for(version.log_index);
-                core.send(ToHub::Received(version.log_index));
-                core.versions.receive(&version)?;
+            Some(Collected::Whole(versions)) => {
+                for version in versions {
+                    core.shelves.leave_round_for(version.log_index);
+                    core.send(ToHub::Received(version.log_index));
+                    core.versions.receive(&version)?;
+                }
             }
             Some(Collected::Missed(log_index, collected)) => {
                 core.versions.receive_reports(Default::default());

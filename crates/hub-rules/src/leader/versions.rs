@@ -1,6 +1,6 @@
 //! Sends each site the newest version, as soon as its link has room, and asks sites for their members.
 
-use tamsin_protocol::{Millis, SiteId, ToSite};
+use tamsin_protocol::{Millis, SiteId, ToSite, VersionUpdate};
 use tamsin_state::State;
 
 use super::LeaderState;
@@ -77,7 +77,7 @@ impl LeaderState {
         }
         let line_bytes_a_ms = self.slots.pace.line_bytes_a_ms();
         let is_worth_listing = |bytes| listing.is_worth(sites * bytes, line_bytes_a_ms);
-        let reader = (site, self.ticked_at);
+        let (reader, behind) = ((site, self.ticked_at), session.versions.collecting());
         let next_update = |relay| (session.versions).next_update(relay, reader, is_worth_listing);
         let update = self.slots.current().and_then(next_update);
         // A version ends a site's round, unless the site has just heard that the round goes on.
@@ -102,7 +102,10 @@ impl LeaderState {
         let provenance = self.head_proofs.provenance(state);
         let provenance = provenance.expect("this version was published");
         let message = ToSite::Version {
-            version: update.version.clone(),
+            version: VersionUpdate {
+                behind,
+                ..update.version.clone()
+            },
             provenance: Box::new(provenance),
         };
         self.tell(state, outputs, site, message);

@@ -84,6 +84,27 @@ fn the_last_holders_get_as_long_again_and_then_have_a_version_of_their_own() {
 }
 
 #[test]
+fn a_late_holders_version_goes_right_behind_the_list_and_is_sent_anew_if_that_is_given_up() {
+    let mut script = storm();
+    offer_clean(&mut script, 1..=99, "clean");
+    script.pass(100, &everyone());
+    let list = last_version(&script, 1);
+    offer_clean(&mut script, 100..=100, "clean");
+    let late = last_version(&script, 1);
+    assert_eq!((late.behind, late.slots.len()), (Some(list.log_index), 1));
+
+    script.unanswered.remove(&1);
+    let giving_up = ToHub::Missed {
+        log_index: list.log_index,
+        collected: Vec::new(),
+    };
+    script.say(1, giving_up);
+    let again = last_version(&script, 1);
+    assert_eq!(again.log_index, late.log_index);
+    assert_eq!((again.behind, again.slots.len()), (None, 100));
+}
+
+#[test]
 fn no_offer_waits_over_a_second_for_the_others() {
     let mut script = storm();
     offer_clean(&mut script, 1..=10, "clean");
