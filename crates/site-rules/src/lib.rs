@@ -235,9 +235,18 @@ impl Site {
 
     /// This hub has sent [`ToSite::Covers`], whether or not it leads by now.
     pub fn receive_covers(&mut self, now: Millis, hub: u8, covers: Vec<(SiteId, ShelvedCover)>) {
-        if let Some(delivery) = self.core.shelves.receive(now, hub, covers)
-            && let Link::Open(session) = &mut self.link
-        {
+        let Some(delivery) = self.core.shelves.receive(now, hub, covers) else {
+            return;
+        };
+        if let Some(plans) = self.plans().filter(|_| !delivery.covers.is_empty()) {
+            let (spec, others, core) = (
+                plans.serving.spec.name(),
+                self.core.others(),
+                &mut self.core,
+            );
+            (core.versions).check_ahead(&core.settings, &others, spec, &delivery);
+        }
+        if let Link::Open(session) = &mut self.link {
             session.collecting.receive(delivery);
         }
     }

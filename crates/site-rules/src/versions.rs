@@ -20,6 +20,7 @@ use super::exchange::Exchange;
 use super::interface::{Output, Settings, Trouble, Verdict};
 use super::reports::{ReportChanges, Reports};
 use super::serving::Serving;
+use super::wants::Delivery;
 
 /// While members are arriving, the model is combined again this often.
 const PROGRESS_MS: Millis = 500;
@@ -142,6 +143,23 @@ impl Versions {
             presence: all.values().copied().collect(),
         });
         Ok(())
+    }
+
+    /// Checks the signatures of covers as they are collected, while the rest are on their way.
+    pub(super) fn check_ahead(
+        &mut self,
+        settings: &Settings,
+        others: &BTreeMap<SiteId, VerifyingKey>,
+        spec: Digest,
+        delivery: &Delivery,
+    ) {
+        for &(maker, _, ref cover) in &delivery.covers {
+            if let Some(signer) = others.get(&maker)
+                && let Some(cover) = cover.to_change().apply(maker, None)
+            {
+                (self.opener).check_ahead(settings.credentials(), (maker, signer), spec, &cover);
+            }
+        }
     }
 
     /// The model spec of the newest version, if that has yet to be opened.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ed25519_dalek::VerifyingKey;
+use ed25519_dalek::{Signature, VerifyingKey};
 use itertools::Itertools;
 use tamsin_transparency::Hash;
 
@@ -111,6 +111,14 @@ pub struct Opener {
     contributions: Vec<(SiteId, Digest)>,
     own: Option<Arc<Contribution>>,
     opened: BTreeMap<SiteId, Arc<Opened>>,
+    /// For each hospital, the last signature that was [checked ahead](Self::check_ahead) and was good.
+    checked: BTreeMap<SiteId, Digest>,
+}
+
+/// Stands for all that the check of a signature depends on.
+fn fingerprint(signer: &VerifyingKey, statement: &[u8], signature: &Signature) -> Digest {
+    let fields = [signer.as_bytes(), &signature.to_bytes()[..], statement];
+    Digest::of("tamsin checked signature 1", &fields)
 }
 
 impl Opener {
@@ -145,6 +153,24 @@ impl Opener {
         Self {
             senders: self.senders,
             ..Self::default()
+        }
+    }
+
+    /// Checks the signature of a cover that a version is about to have, so that opening that takes less time.
+    /// It opens nothing, and keeps only a hash.
+    pub fn check_ahead(
+        &mut self,
+        own: Credentials,
+        (site, signer): (SiteId, &VerifyingKey),
+        spec: Digest,
+        cover: &Cover,
+    ) {
+        let Some(keyring) = self.keyring(site) else {
+            return;
+        };
+        let statement = statement(own.origin, cover.name(site, spec), keyring, &cover.parts);
+        if own.identity.verify(signer, &statement, &cover.signature) {
+            (self.checked).insert(site, fingerprint(signer, &statement, &cover.signature));
         }
     }
 
@@ -188,7 +214,10 @@ impl Opener {
                 continue;
             }
             let statement = statement(own.origin, name, sender.keyring, &cover.parts);
-            if !own.identity.verify(signer, &statement, &cover.signature) {
+            let is_checked = |it: &Digest| *it == fingerprint(signer, &statement, &cover.signature);
+            if !self.checked.get(&site).is_some_and(is_checked)
+                && !own.identity.verify(signer, &statement, &cover.signature)
+            {
                 return Err(Unopened::Forged("its hospital did not sign a contribution"));
             }
             let mut contribution = Opened {

@@ -135,6 +135,13 @@ fn open(held: &[Held]) -> Result<Members, Unopened> {
     Ok(opener.members())
 }
 
+fn check_ahead(opener: &mut Opener, held: &[Held]) {
+    for Held { site, sealed, .. } in held {
+        let signer = (*site, &key(site.0).verifying_key());
+        opener.check_ahead(settings(1).credentials(), signer, SPEC, &sealed.cover());
+    }
+}
+
 fn honest() -> [Held; 3] {
     [
         seal(1, &[2, 3], &contribution(1, &["one"])),
@@ -183,6 +190,40 @@ fn a_removal_changes_the_key_and_neither_the_name_nor_the_members() {
 }
 
 #[test]
+fn a_signature_that_was_checked_ahead_is_not_checked_again() {
+    struct Unused;
+    impl Identity for Unused {
+        fn verify(&self, _: &VerifyingKey, _: &[u8], _: &Signature) -> bool {
+            false
+        }
+
+        fn wrap(&self, _: &VerifyingKey, _: &Key, _: Key) -> WrappedKey {
+            unreachable!("opening wraps no key")
+        }
+
+        fn unwrap_key(&self, _: &WrappedKey) -> Option<Key> {
+            unreachable!("the keys are known")
+        }
+    }
+    let (mut opener, own) = (Opener::default(), settings(1));
+    open_with(&mut opener, 1, &honest(), &version(&honest())).unwrap();
+    let held = [seal(2, &[1, 3], &contribution(2, &["later"]))];
+    let opens = |opener: &mut Opener| {
+        let own = Credentials {
+            identity: &Unused,
+            ..own.credentials()
+        };
+        let covers = [(SiteId(2), held[0].sealed.cover().into())].into();
+        let opened = opener.open(own, &version(&held), &covers, &hospitals(&[2, 3]), |_| None);
+        opened.is_ok()
+    };
+    assert!(!opens(&mut opener));
+    check_ahead(&mut opener, &held);
+    assert!(opens(&mut opener));
+    assert_eq!(texts(&opener.members()), [b"later"]);
+}
+
+#[test]
 fn whatever_a_hub_changes_is_found_out() {
     type Tampering = fn(&mut [Held; 3]);
     let tamperings: [(&str, Tampering); 8] = [
@@ -201,7 +242,10 @@ fn whatever_a_hub_changes_is_found_out() {
         // What was opened before must not stand in for what is sent now.
         let (mut opener, mut held) = (Opener::default(), honest());
         open_with(&mut opener, 1, &held, &version(&held)).unwrap();
+        // Nor must a signature that was checked ahead, before the change or after it.
+        check_ahead(&mut opener, &held);
         tamper(&mut held);
+        check_ahead(&mut opener, &held);
         let opened = open_with(&mut opener, 1, &held, &version(&held));
         assert!(matches!(opened, Err(Unopened::Forged(_))), "{what}");
     }
