@@ -13,11 +13,14 @@ use tamsin_state::State;
 
 use super::owed_transfer::OwedTransfer;
 use super::stay_transfer::StayTransfer;
+use super::work::is_recent;
 
 /// A part lists this many patients, at up to 30 µs each if the database must be read.
 pub(super) const PART_PATIENTS: usize = 10_000;
 /// Comparing two sets of digests takes no longer than listing this many patients.
 const COMPARISON_PATIENTS: usize = 20;
+/// Listing so many erasures whose rows are in memory takes no longer than listing one patient.
+const RECENT_A_PATIENT: usize = 8;
 
 /// What to send the site next.
 pub(super) enum Step {
@@ -83,7 +86,12 @@ impl RosterTransfer {
             .map_or(0, |member| member.roster.len());
         let in_buckets = PART_PATIENTS.min(patients * stale.len() / self.copy.0.len());
         let stays = self.stays.cost(state, &self.owed.stays(state));
-        COMPARISON_PATIENTS + self.unsure.len() + named.len() + in_buckets + stays
+        let oldest_owed = state.erasures().owed_from(self.site, 0).next();
+        let named = match oldest_owed.is_some_and(|index| is_recent(state, index)) {
+            true => named.len().div_ceil(RECENT_A_PATIENT),
+            false => named.len(),
+        };
+        COMPARISON_PATIENTS + self.unsure.len() + named + in_buckets + stays
     }
 
     pub(super) fn next_step(&mut self, state: &State) -> Step {

@@ -121,6 +121,11 @@ pub(super) fn least_work_of_order(order: &ErasureOrder) -> Work {
     1 + (order.identifiers() - 1) * LINKED_WORK
 }
 
+/// Whether the rows of the erasure at `index` are in memory.
+pub(super) fn is_recent(state: &State, index: usize) -> bool {
+    index + RECENT_ERASURES >= state.erasures().all().len()
+}
+
 /// What it takes to apply `attestation`, and to give the keepers the completions that follow.
 pub(super) fn work_of_attestation(state: &State, attestation: &Attestation) -> Work {
     let (erasures, all) = (state.erasures(), state.erasures().all());

@@ -76,6 +76,7 @@ mod storms;
 mod strangers;
 mod streaming;
 mod takeover;
+mod takeovers;
 mod taking_back;
 mod tangles;
 mod trail_checks;
