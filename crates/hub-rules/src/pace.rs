@@ -29,6 +29,8 @@ const UNAWAITED_DIVISOR: usize = 8;
 const FIRST_ROUND_TRIP_MS: Millis = 50;
 /// Offers that no erasure waits for are *refreshes*. Once all have been taken, the next wait this long.
 const REFRESH_MS: Millis = 250;
+/// That is for up to so many sites, and grows with more, since each version costs every site a message and a model.
+const REFRESH_SITES: usize = 100;
 /// Refreshes go in portions that keep the line busy for about this long, since an erasure's version
 /// may be right behind.
 const PORTION_MS: Millis = 25;
@@ -124,9 +126,10 @@ impl Pace {
     }
 
     /// A portion of refreshes has been taken, which was the last if `are_all`.
-    pub(super) fn took_refreshes(&mut self, now: Millis, are_all: bool) {
+    pub(super) fn took_refreshes(&mut self, now: Millis, sites: usize, are_all: bool) {
         self.is_refreshing = true;
-        self.refresh_at = now + if are_all { REFRESH_MS } else { 0 };
+        let wait_ms = REFRESH_MS * sites.max(REFRESH_SITES) as Millis / REFRESH_SITES as Millis;
+        self.refresh_at = now + if are_all { wait_ms } else { 0 };
     }
 
     /// A version has just been published, for so many sites and with so many bytes in all.

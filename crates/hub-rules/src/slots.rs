@@ -420,7 +420,8 @@ impl Slots {
             }
         }
         if has_taken {
-            self.pace.took_refreshes(now, refreshes.is_empty());
+            self.pace
+                .took_refreshes(now, self.readers.count(), refreshes.is_empty());
         }
     }
 

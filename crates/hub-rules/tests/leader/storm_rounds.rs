@@ -150,6 +150,20 @@ fn a_round_begins_only_once_the_last_has_been_received() {
 }
 
 #[test]
+fn new_records_make_half_as_many_versions_among_twice_as_many_hospitals() {
+    let versions = |sites| {
+        let mut script = serving(3, sites);
+        script.entries.clear();
+        for step in 0..100 {
+            offer_clean(&mut script, 1..=1, &step.to_string());
+            script.pass(50, &Vec::from_iter(1..=sites));
+        }
+        take_versions(&mut script).len()
+    };
+    assert_eq!([100, 200].map(versions), [1 + 20, 1 + 10]);
+}
+
+#[test]
 fn a_shelf_hands_out_no_cover_without_its_digest_but_one_that_is_marked_for_the_round() {
     let mut shelf = Shelf::default();
     let [_, ToHub::Offer { contribution, .. }] = offer(&[], 0, "any", 1) else {
