@@ -4,8 +4,11 @@
 
 **How it showed.** With leases of 27 s, one site's line dropped everything for 2.5 s in every 4.5 s. After about 30 s the site refused 60% of its predictions, in both of two runs. One outage of 20 s refused none. The bug came with the brief leases for lagging sites, after release 0718e156.
 
-**The cause,** as read from the code. `crates/hub-rules/src/laggards.rs` gives leases of one second to a site that keeps falling silent, since a frozen process could not predict anyway. It cannot tell a frozen process from a poor line, and does so even when no erasure waits.
+**The cause.** `crates/hub-rules/src/laggards.rs` gives leases of one second to a site that keeps falling silent, since a frozen process could not predict anyway. The leader cannot tell a frozen process from a poor line.
 
-**It is open.** No fix has been tried. The site could say whether it was paused itself, or a brief lease could outlast the silences that were seen.
+**The fix.** The site can. If it gets a brief lease and its rules have not been paused for a second in the last ten, it says so, and the leader forgets its silences (`crates/site-rules/src/steadiness.rs`). Its last whole lease is still running then.
+We did not judge by the times in its requests for leases, because those are lost once the connection breaks. A site that signs only when it connects again is counted apart, and keeps its brief leases.
 
-**The test.** [Its script](../../tests/known_bugs/overload/running_site_on_a_flapping_line_refuses_most_predictions.py) is an expected failure, which runs only [on demand](../../tests/known_bugs/README.md).
+**The test.** [Its script](../../tests/known_bugs/fixed/running_site_on_a_flapping_line_refuses_most_predictions.py), and `a_site_whose_line_keeps_dropping_gets_whole_leases_once_it_says_that_it_was_running` in `crates/hub-rules/tests/leader/laggards.rs`.
+
+**The cost.** Every hospital's erasures wait for the end of each outage of that line, where they waited a second at most. That follows from the promise, since a site that predicts through an outage must be waited for. The wire has one more message.

@@ -9,6 +9,7 @@ The site refused every prediction meanwhile, and was listed as online. A site th
 
 1. A site that has signed nothing for a second, since half of the sites signed for a watermark that it lacks, gets no lease or renewal. Any newer signature ends that, even one that is still behind.
 2. A site that keeps falling silent gets leases of one second. It cannot predict while it is frozen anyway, and it gets a lease as soon as it wakes.
+   That was a wrong guess for [a running site on a flapping line](../bugs/running_site_on_a_flapping_line_refuses_most_predictions.md), which now says that it was not frozen.
 
 | debug build, four or eight sites on loopback | before | after |
 |---|---|---|

@@ -7,19 +7,18 @@
 //!   has signed nothing for a while. That costs it nothing, since a new lease would not cover the version
 //!   that it has, and its last lease runs on. Any newer signature ends the stall.
 //! - A site that *stutters* gets brief leases. It keeps falling silent while others are heard, so a long
-//!   lease would mostly run while the site cannot use it.
+//!   lease would mostly run while the site cannot use it. One that says it has been running is only on a
+//!   poor line, and needs its whole lease to predict through the silences.
 //!
 //! No promise of safety rests on this. `journal/decisions/a-site-that-does-not-keep-up.md` has the measurements.
 
 use std::collections::BTreeMap;
 
-use tamsin_protocol::{Incarnation, LogIndex, Millis, SiteId};
+use tamsin_protocol::{BRIEF_LEASE_MS, Incarnation, LogIndex, Millis, SiteId};
 use tamsin_state::State;
 
 use super::settings::GRACE_MS;
 
-/// Long enough to last from one grant to the next on a distant link.
-pub(super) const BRIEF_LEASE_MS: Millis = 1_000;
 /// A shorter silence delays a fence little more than a brief lease would.
 const ABSENCE_MIN_MS: Millis = 2 * BRIEF_LEASE_MS;
 /// A site stutters once repeated absences exceed the time between them by this much.
@@ -39,7 +38,9 @@ struct Record {
     /// Whether it has held no lease since before this leader met it, and has signed nothing yet.
     is_unproven: bool,
     heard_at: Millis,
-    absences: Absences,
+    silences: Absences,
+    /// The times for which it was heard, but signed only once it had connected again.
+    stalls: Absences,
 }
 
 /// The time that a site was absent, less the time that it has been present since.
@@ -84,7 +85,7 @@ impl Laggards {
         if let Some(record) = self.records.get_mut(&site).filter(|it| it.run == run) {
             // A site that holds no version signs at every welcome, though nothing more may reach it.
             if let Some(since) = record.owes_since {
-                record.absences.add(since.max(self.listening_since), now);
+                record.stalls.add(since.max(self.listening_since), now);
             }
             return;
         }
@@ -100,7 +101,8 @@ impl Laggards {
             owes_since: None,
             is_unproven: !has_lease && state.fenced_watermark() > 0,
             heard_at: now,
-            absences: Absences::default(),
+            silences: Absences::default(),
+            stalls: Absences::default(),
         };
         self.records.insert(site, record);
     }
@@ -111,7 +113,14 @@ impl Laggards {
         }
         if let Some(record) = self.records.get_mut(&site) {
             let silent_since = std::mem::replace(&mut record.heard_at, now);
-            (record.absences).add(silent_since.max(self.listening_since), now);
+            (record.silences).add(silent_since.max(self.listening_since), now);
+        }
+    }
+
+    /// See [`ToHub::Unpaused`](tamsin_protocol::ToHub::Unpaused).
+    pub(super) fn forgive_silences(&mut self, site: SiteId) {
+        if let Some(record) = self.records.get_mut(&site) {
+            record.silences = Absences::default();
         }
     }
 
@@ -152,7 +161,12 @@ impl Laggards {
     /// Whether `site` gets only brief leases for now.
     pub(super) fn stutters(&self, now: Millis, site: SiteId) -> bool {
         let record = self.records.get(&site);
-        record.is_some_and(|record| now < record.absences.stutters_until)
+        record.is_some_and(|record| {
+            now < record
+                .silences
+                .stutters_until
+                .max(record.stalls.stutters_until)
+        })
     }
 
     /// Whether operators should hear that `site` is not keeping up. A short stall is common in a storm.

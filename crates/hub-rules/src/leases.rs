@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tamsin_protocol::{Departure, Event, Incarnation, LogIndex, Millis, SignedHead, SiteId};
+use tamsin_protocol::{
+    BRIEF_LEASE_MS, Departure, Event, Incarnation, LogIndex, Millis, SignedHead, SiteId,
+};
 use tamsin_state::State;
-
-use super::laggards::BRIEF_LEASE_MS;
 
 #[derive(Default)]
 struct Account {

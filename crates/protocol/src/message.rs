@@ -26,6 +26,9 @@ pub type CallId = u64;
 /// The most patients, or links, in one call.
 pub const CALL_PATIENTS_MAX: usize = 50_000;
 
+/// The lease of a site that keeps falling silent. It lasts from one grant to the next on a distant link.
+pub const BRIEF_LEASE_MS: Millis = 1_000;
+
 /// The most runs that one [`ToHub::Ended`] names.
 pub const ENDED_RUNS_MAX: usize = 16;
 
@@ -107,6 +110,8 @@ pub enum ToHub {
         log_index: LogIndex,
         collected: Vec<Digest>,
     },
+    /// Answers a brief lease: the site's process has been running lately, so any silences were its line's.
+    Unpaused,
 }
 
 impl ToHub {
@@ -141,6 +146,7 @@ impl ToHub {
             Self::Unexplained(_) | Self::ExpectsStays(_) | Self::MemberReport(_) => true,
             Self::Trail(_) | Self::GiveUp(_) | Self::RoomForPages(..) => true,
             Self::Shelve { .. } | Self::Collect(_) | Self::Missed { .. } => true,
+            Self::Unpaused => true,
             Self::Holds(_) | Self::Received(_) | Self::Fetch(_) | Self::Pieces(_) => true,
             Self::Ping | Self::Ask { .. } | Self::Renew { .. } | Self::Keys(_) | Self::Call(..) => {
                 true

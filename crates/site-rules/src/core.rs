@@ -17,6 +17,7 @@ use super::interface::{ClientRequest, Disk, Outcome, Output, Settings, Trouble, 
 use super::memory::{Memory, Note};
 use super::serving::Serving;
 use super::shelves::Shelves;
+use super::steadiness::Steadiness;
 use super::trail_check::TrailCheck;
 use super::versions::Versions;
 
@@ -63,6 +64,7 @@ pub(super) struct Core {
     pub(super) exchange: Exchange,
     pub(super) versions: Versions,
     pub(super) shelves: Shelves,
+    pub(super) steadiness: Steadiness,
     pub(super) reprieves_heard: super::reprieves::FirstHeard,
     pub(super) requests: BTreeMap<CallId, Pending>,
     pub(super) last_call: CallId,

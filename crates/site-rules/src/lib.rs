@@ -27,6 +27,7 @@ mod serving;
 mod session;
 mod shelves;
 mod shelving;
+mod steadiness;
 mod trail_check;
 mod unenrolling;
 mod versions;
@@ -116,6 +117,7 @@ impl Site {
             exchange: Exchange::default(),
             versions: Versions::default(),
             shelves: Default::default(),
+            steadiness: Default::default(),
             reprieves_heard: Default::default(),
             requests: BTreeMap::new(),
             last_call: 0,
@@ -483,6 +485,9 @@ impl Site {
     pub fn advance(&mut self, now: Millis, disk: &dyn Disk) {
         self.advanced_at = now;
         self.advance_round(now);
+        if self.core.steadiness.advance(now) && self.is_connected() && self.leaving.is_none() {
+            self.core.send(ToHub::Unpaused);
+        }
         if self.leaving.is_some() {
             return self.advance_leaving();
         }

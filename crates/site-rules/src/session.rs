@@ -199,6 +199,7 @@ impl Session {
                 if self.consented_after.take_if(|at| *at < asked_at).is_some() {
                     core.recovery = None;
                 }
+                core.steadiness.note_grant(lease_ms, core.lease_ms());
                 let lease_ms = lease_ms.min(core.lease_ms());
                 core.serving
                     .grant(&mut core.outputs, asked_at, lease_ms, watermark);

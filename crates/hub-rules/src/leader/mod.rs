@@ -21,9 +21,9 @@ use std::sync::Arc;
 
 use ed25519_dalek::VerifyingKey;
 use tamsin_protocol::{
-    Application, CallId, CopyName, Event, Incarnation, LogIndex, Millis, Precautions, Query,
-    ReceiptKey, Reply, RosterSnapshot, SignedConfiguration, SignedHead, Signer, SiteId, Subject,
-    ToSite,
+    Application, BRIEF_LEASE_MS, CallId, CopyName, Event, Incarnation, LogIndex, Millis,
+    Precautions, Query, ReceiptKey, Reply, RosterSnapshot, SignedConfiguration, SignedHead, Signer,
+    SiteId, Subject, ToSite,
 };
 use tamsin_state::State;
 use tamsin_transparency::Growth;
@@ -32,7 +32,7 @@ use super::entry_builder::DeferredReply;
 use super::fan_out::FanOut;
 use super::gathering::Gathering;
 use super::head_proofs::HeadProofs;
-use super::laggards::{BRIEF_LEASE_MS, Laggards};
+use super::laggards::Laggards;
 use super::leases::Leases;
 use super::listing::Listing;
 use super::output::{LinkId, Output};

@@ -132,6 +132,10 @@ impl LeaderState {
                 }
                 true
             }
+            ToHub::Unpaused => {
+                self.laggards.forgive_silences(site);
+                true
+            }
             ToHub::Unexplained(word) => {
                 session.unexplained = Some(word);
                 true

@@ -166,6 +166,17 @@ fn a_site_that_stutters_gets_brief_leases_until_it_is_steady() {
 }
 
 #[test]
+fn a_site_whose_line_keeps_dropping_gets_whole_leases_once_it_says_that_it_was_running() {
+    let mut script = federation();
+    for _ in 0..3 {
+        assert_eq!(stutter(&mut script), Some(LONG_LEASE_MS));
+        assert_eq!(stutter(&mut script), Some(1_000));
+        script.say(LAGGARD, ToHub::Unpaused);
+        assert_eq!(next_lease_ms(&mut script), Some(LONG_LEASE_MS));
+    }
+}
+
+#[test]
 fn a_site_that_signs_only_when_it_connects_again_gets_brief_leases() {
     let mut script = federation();
     for _ in 0..2 {
@@ -174,6 +185,7 @@ fn a_site_that_signs_only_when_it_connects_again_gets_brief_leases() {
         reconnect(&mut script);
         script.cosign(LAGGARD);
     }
+    script.say(LAGGARD, ToHub::Unpaused);
     assert_eq!(next_lease_ms(&mut script), Some(1_000));
 }
 

@@ -1,9 +1,5 @@
 """A site's line to the hub carries nothing for 2.5 s in every 4.5 s. Its process runs throughout, and leases last 27 s.
-After about half a minute it refuses most predictions, for as long as the line flaps.
-
-It breaks promise 75 as docs/guides/leases.md explains it: a site with brief leases predicts whenever it runs.
-Cause: crates/hub-rules/src/laggards.rs takes repeated silence for a process that freezes, and grants it leases of one second.
-Right: a site that keeps running gets leases that outlast its silences.
+It must refuse no prediction, although the leader hears the same silences from it as from a process that keeps freezing.
 
 With `control`, the line fails once, for 15 s."""
 
