@@ -27,9 +27,11 @@ mod serving;
 mod session;
 mod shelves;
 mod shelving;
+mod steadiness;
 mod trail_check;
 mod unenrolling;
 mod versions;
+mod wants;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -58,9 +60,9 @@ pub use self::memory::{Memory, Note, Unwritten};
 use self::recovery::{History, Recovery};
 use self::serving::Serving;
 use self::session::Session;
-use self::shelves::Source;
 pub use self::trail_check::{OpenedTrail, TrailPage};
 use self::versions::Versions;
+use self::wants::Source;
 
 /// How often a site asks for a lease, which is also how the hub knows that it lives.
 const ASK_MS: Millis = 200;
@@ -115,6 +117,7 @@ impl Site {
             exchange: Exchange::default(),
             versions: Versions::default(),
             shelves: Default::default(),
+            steadiness: Default::default(),
             reprieves_heard: Default::default(),
             requests: BTreeMap::new(),
             last_call: 0,
@@ -234,9 +237,18 @@ impl Site {
 
     /// This hub has sent [`ToSite::Covers`], whether or not it leads by now.
     pub fn receive_covers(&mut self, now: Millis, hub: u8, covers: Vec<(SiteId, ShelvedCover)>) {
-        if let Some(delivery) = self.core.shelves.receive(now, hub, covers)
-            && let Link::Open(session) = &mut self.link
-        {
+        let Some(delivery) = self.core.shelves.receive(now, hub, covers) else {
+            return;
+        };
+        if let Some(plans) = self.plans().filter(|_| !delivery.covers.is_empty()) {
+            let (spec, others, core) = (
+                plans.serving.spec.name(),
+                self.core.others(),
+                &mut self.core,
+            );
+            (core.versions).check_ahead(&core.settings, &others, spec, &delivery);
+        }
+        if let Link::Open(session) = &mut self.link {
             session.collecting.receive(delivery);
         }
     }
@@ -473,6 +485,9 @@ impl Site {
     pub fn advance(&mut self, now: Millis, disk: &dyn Disk) {
         self.advanced_at = now;
         self.advance_round(now);
+        if self.core.steadiness.advance(now) && self.is_connected() && self.leaving.is_none() {
+            self.core.send(ToHub::Unpaused);
+        }
         if self.leaving.is_some() {
             return self.advance_leaving();
         }

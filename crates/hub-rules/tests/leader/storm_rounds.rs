@@ -126,6 +126,27 @@ fn attestations_leave_the_ledger_to_the_rounds_version_and_follow_it_at_once() {
 }
 
 #[test]
+fn a_late_holders_version_goes_right_behind_the_list_and_is_sent_anew_if_that_is_given_up() {
+    let mut script = storm();
+    offer_clean(&mut script, 1..=99, "clean");
+    script.pass(100, &everyone());
+    let list = last_version(&script, 1);
+    offer_clean(&mut script, 100..=100, "clean");
+    let late = last_version(&script, 1);
+    assert_eq!((late.behind, late.slots.len()), (Some(list.log_index), 1));
+
+    script.unanswered.remove(&1);
+    let giving_up = ToHub::Missed {
+        log_index: list.log_index,
+        collected: Vec::new(),
+    };
+    script.say(1, giving_up);
+    let again = last_version(&script, 1);
+    assert_eq!(again.log_index, late.log_index);
+    assert_eq!((again.behind, again.slots.len()), (None, 100));
+}
+
+#[test]
 fn no_offer_waits_over_a_second_for_the_others() {
     let mut script = storm();
     offer_clean(&mut script, 1..=10, "clean");
@@ -168,6 +189,20 @@ fn a_round_begins_only_once_the_last_has_been_received() {
     script.unanswered = unanswered;
     script.pass(50, &everyone());
     assert_eq!(last_round(&script, 1), Some(everyone()));
+}
+
+#[test]
+fn new_records_make_half_as_many_versions_among_twice_as_many_hospitals() {
+    let versions = |sites| {
+        let mut script = serving(3, sites);
+        script.entries.clear();
+        for step in 0..100 {
+            offer_clean(&mut script, 1..=1, &step.to_string());
+            script.pass(50, &Vec::from_iter(1..=sites));
+        }
+        take_versions(&mut script).len()
+    };
+    assert_eq!([100, 200].map(versions), [1 + 20, 1 + 10]);
 }
 
 #[test]
