@@ -33,6 +33,8 @@ pub(super) struct Flight {
     pub(super) known: Option<KnownPlaces>,
     /// The page that the site has failed to save, and when that was first sent, until it has saved one.
     failed: Option<(Bookmark, Millis)>,
+    /// When it last saved a page.
+    saved_at: Millis,
     quick_bytes: usize,
     /// When that was measured.
     measured_at: Millis,
@@ -54,6 +56,7 @@ impl Flight {
             self.quick_bytes = 0;
             return self.failed.is_some();
         };
+        self.saved_at = now;
         self.pages.drain(..last);
         let page = self.pages.pop_front().expect("it was found");
         let sent_at = self.failed.take().map_or(page.at, |(_, since)| since);
@@ -81,9 +84,9 @@ impl Flight {
         self.pages.back().map(|page| page.end)
     }
 
-    /// The end of the last page that the site has yet to save, and since when it has had the first.
+    /// The end of the last page that the site has yet to save, and since when it could have been saving the first.
     pub(super) fn unsaved(&self) -> Option<(Bookmark, Millis)> {
-        let first = self.pages.front().map(|page| (page.end, page.at));
+        let first = (self.pages.front()).map(|page| (page.end, page.at.max(self.saved_at)));
         let (end, since) = self.failed.or(first)?;
         Some((self.end().unwrap_or(end), since))
     }
@@ -118,6 +121,17 @@ impl Flight {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_page_is_not_late_for_the_time_that_the_one_ahead_of_it_took() {
+        let (mut flight, (head, mut reach)) = (Flight::default(), Default::default());
+        let first = Bookmark { head, reach };
+        reach.requests += 1;
+        flight.note_sent(0, first, 100);
+        flight.note_sent(10, Bookmark { head, reach }, 100);
+        assert!(!flight.note_kept(2_000, Some(first)));
+        assert_eq!(flight.unsaved(), Some((Bookmark { head, reach }, 2_000)));
+    }
 
     #[test]
     fn a_keepers_speed_outlasts_quick_short_pages_for_a_while_but_no_slow_one() {
