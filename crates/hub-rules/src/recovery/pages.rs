@@ -15,11 +15,15 @@ use super::flight::QUICK_BYTES_MAX;
 /// Fewer changes than this take no time to seal, and may yet be joined by others.
 const SEALED_AHEAD_CHANGES_MIN: usize = 2_000;
 const SEALED_AHEAD_STRETCHES_MAX: usize = 8;
-/// How many stretches the leader keeps for keepers that are behind. Each has about 200 kB at most.
-const STRETCHES_MAX: usize = 128;
+/// The leader keeps this many stretches for keepers that are behind, or this many bytes of them.
+const STRETCHES_MAX: usize = 1_024;
+const STRETCHES_BYTES_MAX: usize = 24 << 20;
 /// The most changes in a stretch that is sealed beside others. One step then seals the longest list, with
 /// room for a few other requests.
 const SPAN_CHANGES_MAX: usize = CALL_PATIENTS_MAX / THREADS_MAX + 256;
+/// A keeper that is further behind than a few storms needs rows that are on the disk, and each takes longer.
+const BACKLOG_CHANGES_MIN: usize = 3 * CALL_PATIENTS_MAX;
+const BACKLOG_SPAN_CHANGES: usize = 2_048;
 const SPAN_CHANGES_MIN: usize = 512;
 
 /// A stretch stays true for keepers that come later, because whatever has changed since is in a
@@ -60,6 +64,7 @@ pub(super) struct Pages {
     inherited: Reach,
     /// The newest comes first.
     stretches: VecDeque<Stretch>,
+    bytes: usize,
     /// How many changes are likely to fit into a stretch. Those of large persons take more room.
     span_changes: usize,
     /// The requests of the stretches that were just sealed, and that end before the history does.
@@ -72,6 +77,7 @@ impl Pages {
             key,
             inherited,
             stretches: VecDeque::new(),
+            bytes: 0,
             span_changes: SPAN_CHANGES_MAX,
             cut_short: Vec::new(),
         }
@@ -128,6 +134,16 @@ impl Pages {
         false
     }
 
+    fn remember(&mut self, stretch: Stretch) {
+        self.bytes += stretch.bytes();
+        while (self.stretches.len() >= STRETCHES_MAX || self.bytes > STRETCHES_BYTES_MAX)
+            && let Some(oldest) = self.stretches.pop_back()
+        {
+            self.bytes -= oldest.bytes();
+        }
+        self.stretches.push_front(stretch);
+    }
+
     fn sealed_after(&self, reach: Reach) -> Option<&Stretch> {
         self.stretches.iter().find(|known| known.start == reach)
     }
@@ -139,7 +155,10 @@ impl Pages {
         let cuts = match left < SEALED_AHEAD_CHANGES_MIN || !start.covers(self.inherited) {
             true => vec![state.reach()],
             false => {
-                let even_share = left.div_ceil(THREADS_MAX).max(PART_ROWS);
+                let even_share = match left < BACKLOG_CHANGES_MIN {
+                    true => left.div_ceil(THREADS_MAX).max(PART_ROWS),
+                    false => BACKLOG_SPAN_CHANGES,
+                };
                 state.cuts_after(start, even_share.min(self.span_changes), THREADS_MAX)
             }
         };
@@ -159,8 +178,7 @@ impl Pages {
             if end != state.reach() {
                 self.cut_short.push(start.requests..end.requests);
             }
-            self.stretches.truncate(STRETCHES_MAX - 1);
-            self.stretches.push_front(stretch);
+            self.remember(stretch);
             // No keeper's page would end where the other stretches begin.
             if end != cut && spans.len() > 1 {
                 let fitted = end.changes() - start.changes();
