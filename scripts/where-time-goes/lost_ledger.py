@@ -12,8 +12,8 @@ from pathlib import Path
 TESTS = Path(__file__).parents[2] / "tests"
 sys.path += [str(TESTS), str(TESTS / "known_bugs" / "support")]
 
-from harness import Cluster, binary, need, now, run, spawn  # noqa: E402
-from heavy_use import (  # noqa: E402
+from harness import Cluster, binary, need, now, run, spawn
+from heavy_use import (
     Probe,
     accepts_a_request,
     batches,
