@@ -176,6 +176,7 @@ impl EntryBuilder<'_> {
                           removed";
             return Err(Reply::Unavailable(reason.into()));
         }
+        (self.state).begin_reading_holders(orders.iter().map(|order| order.pseudonym));
         let position = self.next_position();
         let erasures = self.state.erasures();
         let written = map_in_parts(orders, |order| erasures.request_for(order.pseudonym));

@@ -227,7 +227,12 @@ impl<K: Key, V: Value, const KEPT: usize> Map<K, V, KEPT> {
             .then(|| Box::new(move || saved.read_ahead(keys.into_iter(), |_| false)) as _)
     }
 
-    /// The same for the [group](Self::group) that begins at each of `least_keys`.
+    /// Waits for any [reading](Self::reading_of) that is under way, whose rows would otherwise be read twice.
+    pub fn await_reading(&self) {
+        self.saved().into_iter().for_each(Saved::await_reading);
+    }
+
+    /// [`Self::read_ahead`] for the [group](Self::group) that begins at each of `least_keys`.
     pub fn read_groups_ahead<P: Serialize>(
         &self,
         least_keys: impl Iterator<Item = K>,

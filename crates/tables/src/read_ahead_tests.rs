@@ -2,9 +2,9 @@
 
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Arc, Mutex};
 
 use crate::{Map, MemoryDatabase, RawRow, Snapshot, adopt, attach};
 
@@ -16,11 +16,14 @@ struct Disk {
     rows: MemoryDatabase,
     reads: AtomicUsize,
     is_broken: AtomicBool,
+    /// Each read waits for this.
+    gate: Mutex<()>,
 }
 
 impl Snapshot for Disk {
     fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
         self.reads.fetch_add(1, SeqCst);
+        drop(self.gate.lock());
         match self.is_broken.load(SeqCst) {
             true => Err(io::ErrorKind::InvalidData.into()),
             false => self.rows.get(key),
@@ -53,6 +56,7 @@ fn saved() -> (Map<u32, u32>, Arc<Disk>) {
         rows,
         reads: AtomicUsize::new(0),
         is_broken: AtomicBool::new(false),
+        gate: Mutex::default(),
     });
     attach(&mut map, &(disk.clone() as Arc<dyn Snapshot>)).unwrap();
     (map, disk)
@@ -65,6 +69,24 @@ fn a_row_that_another_thread_has_read_is_not_read_again() {
     map.read_ahead(0..8);
     reading.join().unwrap();
     (0..8).for_each(|key| assert_eq!(map.get(key), Some(key)));
+    assert_eq!(disk.reads.load(SeqCst), 8);
+}
+
+#[test]
+fn rows_that_another_thread_is_reading_are_waited_for() {
+    let (map, disk) = saved();
+    let held_up = disk.gate.lock().unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(map.reading_of(0..8).unwrap());
+        while disk.reads.load(SeqCst) == 0 {
+            std::thread::yield_now();
+        }
+        scope.spawn(|| {
+            map.await_reading();
+            (0..8).for_each(|key| assert_eq!(map.find_once(key).as_deref(), Some(&key)));
+        });
+        drop(held_up);
+    });
     assert_eq!(disk.reads.load(SeqCst), 8);
 }
 

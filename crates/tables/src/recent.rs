@@ -84,6 +84,11 @@ impl<Q: Key, A: Clone + Send + Sync> Recent<Q, A> {
         }
     }
 
+    /// Returns once any [fill](Self::fill) that is under way has ended.
+    pub(crate) fn await_fill(&self) {
+        drop(self.filling.lock());
+    }
+
     fn find_in<'a>(&self, answers: &'a Answers<Q, A>, question: Q) -> Option<&'a A> {
         let (found, answer) = answers.get(&self.hash(question))?;
         (*found == question).then_some(answer)

@@ -193,6 +193,10 @@ impl<K: Key, V: Value> Saved<K, V> {
         self.recent_rows.fill(&*self.snapshot, stored, ask);
     }
 
+    pub(crate) fn await_reading(&self) {
+        self.recent_rows.await_fill();
+    }
+
     pub(crate) fn read_groups_ahead(&self, groups: impl Iterator<Item = (K, impl Serialize)>) {
         let stored = groups.filter(|&(least, _)| !self.tail.covers(least));
         let questions = stored.map(|(least, prefix)| self.name_group(least, &prefix));

@@ -4,8 +4,8 @@
 //! own. Nothing here changes an answer, and it does nothing while a table fits in memory.
 
 use tamsin_protocol::{Entry, Event, Identifier, Pseudonym};
-use tamsin_tables::{PART_ROWS, THREADS_MAX};
 
+use crate::erasures::LONG_LIST_MIN;
 use crate::{State, ends};
 
 /// Fewer steps of erasures than this take under 10 ms, which is about what the changes to a copy cost more.
@@ -64,6 +64,19 @@ impl State {
         self.erasures.reading_of_holders(patients)
     }
 
+    /// Has a thread of its own read the holders of a long list while the leader makes its entry. That takes
+    /// about as long, so the holders' orders then wait for no disk.
+    pub fn begin_reading_holders(&self, patients: impl ExactSizeIterator<Item = Pseudonym>) {
+        if patients.len() >= LONG_LIST_MIN
+            && let Some(reading) = self.erasures.reading_of_holders(patients)
+        {
+            // If the system refuses a thread, they are read when they are needed.
+            _ = std::thread::Builder::new()
+                .name("reading".into())
+                .spawn(reading);
+        }
+    }
+
     /// A storm's attestations come from hundreds of sites, so all those of an entry make one batch.
     pub(crate) fn read_attested_ahead(&self, entry: &Entry) {
         let attestations = entry.events.iter().filter_map(|event| match event {
@@ -83,7 +96,7 @@ impl State {
                     .read_identifiers_ahead(pseudonyms.clone());
                 // A long list's other rows are read side by side where they are needed.
                 let has_reprieves = self.serving.reprieves.duration_ms() > 0;
-                if requests.len() < THREADS_MAX * PART_ROWS || has_reprieves {
+                if requests.len() < LONG_LIST_MIN || has_reprieves {
                     self.erasures.read_indexes_ahead(pseudonyms.clone());
                     self.erasures.read_holders_ahead(pseudonyms);
                 }

@@ -12,6 +12,7 @@ use tamsin_tables::in_parts;
 
 use super::Erasures;
 use super::debts::{Debt, Retraining};
+use super::read_ahead::LONG_LIST_MIN;
 
 /// The sites that have enrolled one patient, in order, and what each has last confirmed.
 pub(super) type Holders = Arc<[(SiteId, Option<Seal>)]>;
@@ -167,6 +168,9 @@ impl Erasures {
         // In the order of the table, each search finds the path of the last in the processor's cache.
         let mut patients = Vec::from_iter(indexes.clone().map(|it| (self.all.at(it).0, it)));
         patients.sort_unstable();
+        if patients.len() >= LONG_LIST_MIN {
+            self.holders.await_reading();
+        }
         let parts = in_parts(&patients, |part| {
             let mut debts = Vec::with_capacity(2 * part.len());
             for &(pseudonym, index) in part {

@@ -33,6 +33,7 @@ use imbl::OrdSet;
 pub use located::ErasureKey;
 pub(crate) use located::Located;
 pub(crate) use purges::Purge;
+pub(crate) use read_ahead::LONG_LIST_MIN;
 use serde::{Deserialize, Serialize};
 use tamsin_protocol::{Finding, LogIndex, Position, Pseudonym, SiteId, StaysDigest, Tag};
 use tamsin_tables::{List, Map, tables};

@@ -1,11 +1,15 @@
 //! The erasures' part in [reading ahead](crate::across::read_ahead).
 
 use tamsin_protocol::{Pseudonym, RosterStatus, SiteId};
+use tamsin_tables::{PART_ROWS, THREADS_MAX};
 
 use super::Erasures;
 
 /// A roster is read ahead in parts of this size, since a table remembers only so many answers.
 const LISTINGS_AT_ONCE: usize = 16_384;
+
+/// The rows of a list of so many patients are read side by side where they are needed.
+pub(crate) const LONG_LIST_MIN: usize = THREADS_MAX * PART_ROWS;
 
 impl Erasures {
     /// The [listing](Self::listing) of each of these at `site`.
