@@ -27,11 +27,14 @@ pub(crate) struct Question {
     asked_at: Millis,
     /// How many of the erasures that it waits for have got there. Stages only move forward.
     reached: usize,
+    /// About how much memory it takes.
+    bytes: usize,
 }
 
 impl Question {
     pub(crate) fn new(site: SiteId, call: CallId, query: Query, now: Millis) -> Self {
         Self {
+            bytes: size_of::<Self>() + encoded_bytes(&query),
             call,
             site,
             query,
@@ -40,9 +43,9 @@ impl Question {
         }
     }
 
-    /// About how much memory it takes.
+    /// Every step of the leader asks for this while the question is held.
     pub(crate) fn bytes(&self) -> usize {
-        size_of::<Self>() + encoded_bytes(&self.query)
+        self.bytes
     }
 
     /// Whether there is no reason to hold it any longer.

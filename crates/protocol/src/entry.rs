@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use ed25519_dalek::{Signature, VerifyingKey};
 use serde::{Deserialize, Serialize};
-use tamsin_transparency::{Hash, Tree, leaf_hash};
+use tamsin_transparency::{Hash, Tree, leaf_hash, root_of};
 
 use crate::encoding::encode;
 use crate::governance::{Approval, Attachment, Ballot, Governance, OpenProposal, Proposal};
@@ -582,10 +582,7 @@ pub struct Header {
 impl Header {
     /// What [`Header::rosters`] is for these roots.
     pub fn rosters_root(roots: impl Iterator<Item = Hash>) -> Hash {
-        roots
-            .map(|root| leaf_hash(&root.0))
-            .collect::<Tree>()
-            .root()
+        root_of(&Vec::from_iter(roots.map(|root| leaf_hash(&root.0))))
     }
 
     /// The leaf itself.
