@@ -113,12 +113,12 @@ impl Session {
     pub(super) fn may_attest(&mut self, state: &State, attestation: &Attestation) -> bool {
         let (site, purges) = (self.incarnation.site, &attestation.purges);
         let claim = attestation.claim;
-        let is_owed = |pseudonym| state.erasures().listing(site, pseudonym).awaits(claim);
         state.contains(&attestation.head)
             && (1..=Attestation::BYTES_MAX).contains(&purges.iter().map(encoded_bytes).sum())
             && purges.iter().all(|purge| !purge.pseudonyms.is_empty())
+            && state.erasures().awaits_all(site, attestation)
             && attestation
                 .pseudonyms()
-                .all(|pseudonym| is_owed(pseudonym) && self.attesting.insert((claim, pseudonym)))
+                .all(|pseudonym| self.attesting.insert((claim, pseudonym)))
     }
 }

@@ -154,6 +154,19 @@ impl Debts {
         self.of(index).find(|debt| debt.site == site)
     }
 
+    /// That for each of `indexes`. Each kind of row has a short loop of its own, in which the processor waits for
+    /// many of them at once.
+    pub(super) fn get_all(&self, indexes: &[usize], site: SiteId) -> Vec<Option<Debt>> {
+        let places = Vec::from_iter(indexes.iter().map(|&index| self.places(index)));
+        let firsts = Vec::from_iter(places.iter().map(|it| self.all.get(it.start)));
+        let find = |(places, first): (Range<usize>, Option<Debt>)| {
+            let rest = places.clone().skip(1).map(|place| self.all.at(place));
+            let first = first.filter(|_| !places.is_empty());
+            first.into_iter().chain(rest).find(|debt| debt.site == site)
+        };
+        places.into_iter().zip(firsts).map(find).collect()
+    }
+
     pub(super) fn get_mut(&mut self, index: usize, site: SiteId) -> Option<&mut Debt> {
         let place = self.places(index).find(|&it| self.all.at(it).site == site);
         Some(self.all.at_mut(place?))

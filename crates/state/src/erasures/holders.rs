@@ -104,10 +104,14 @@ impl Erasures {
             let has_stored_nothing = purge.work == no_work;
             (purge.pseudonyms.iter()).map(move |&pseudonym| (pseudonym, has_stored_nothing))
         });
-        // In a loop of their own, the searches wait for the memory side by side.
+        // The debts are found first, since changing one makes the processor wait for the memory.
         let claims = claims.filter_map(|claim| Some((self.assigned_index(claim.0)?, claim)));
+        let (indexes, claims): (Vec<_>, Vec<_>) = claims.unzip();
+        let debts = self.debts.get_all(&indexes, site);
+        let claims = indexes.into_iter().zip(claims).zip(debts);
+        let claims = claims.filter_map(|(claim, debt)| debt.map(|_| claim));
         let mut changes = Vec::new();
-        for (index, (pseudonym, has_stored_nothing)) in Vec::from_iter(claims) {
+        for (index, (pseudonym, has_stored_nothing)) in claims {
             let is_owed = |debt: &&mut Debt| debt.listing().awaits(attestation.claim);
             let Some(debt) = self.debts.get_mut(index, site).filter(is_owed) else {
                 continue;
@@ -143,6 +147,15 @@ impl Erasures {
         self.change_digests(site, &changes);
         self.purge_if_done(&purged);
         self.complete_if_done(log_index, attested);
+    }
+
+    /// Whether `site` owes all that this `attestation` claims.
+    pub fn awaits_all(&self, site: SiteId, attestation: &Attestation) -> bool {
+        let indexes = attestation.pseudonyms().map(|id| self.assigned_index(id));
+        let awaits =
+            |debt: Option<Debt>| debt.is_some_and(|it| it.listing().awaits(attestation.claim));
+        let indexes: Option<Vec<usize>> = indexes.collect();
+        indexes.is_some_and(|it| self.debts.get_all(&it, site).into_iter().all(awaits))
     }
 
     /// Those of [`Self::open_indexes`] that wait for `site`.
