@@ -3,19 +3,24 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use tamsin_protocol::{CALL_PATIENTS_MAX, Call, Event, Reply, SiteId};
+use tamsin_protocol::{CALL_PATIENTS_MAX, Call, Event, Millis, Reply, SiteId};
+use tamsin_state::State;
 
 use super::LeaderState;
 use crate::call_queue::Waiting;
 use crate::entry_builder::{DeferredReply, EntryBuilder, SHARE_BYTES};
 use crate::portions::Portion;
 use crate::session::Session;
+use crate::settings::GRACE_MS;
 use crate::turns::{Clocks, Rank};
-use crate::work::{Budget, Lane, Work, work_of_attestation};
+use crate::work::{Budget, Lane, Work, least_work, work_of_attestation};
 
 /// A long list is turned away if it would wait for the work of this many of the longest. Its site then hears so
 /// at once, and not when its time is up. A hospital's own lists count twice, so that it cannot fill the line.
 const LISTS_AHEAD_MAX: usize = 16;
+
+/// Long work waits no longer for keepers that have saved nothing for this long, since they may be down.
+const KEEPERS_WAIT_MS: Millis = 4_000;
 
 /// What one step leaves for the next to go by.
 #[derive(Default)]
@@ -26,6 +31,12 @@ pub(super) struct Intake {
     was_long: bool,
     /// Whether its attestations left no room for a long call.
     owes_long_call: bool,
+    /// Until when long work waits for the keepers, if they are behind. Only long work begins such a time.
+    waits_until: Millis,
+    /// How many changes they lacked when the leader last looked.
+    unsaved: usize,
+    /// Since when attestations have been left waiting for a round's version.
+    pub(super) holds_attestations_since: Option<Millis>,
 }
 
 /// One pass over the waiting calls.
@@ -98,12 +109,38 @@ impl LeaderState {
         work.sum::<Work>() >= LISTS_AHEAD_MAX * CALL_PATIENTS_MAX
     }
 
+    /// Whether long work must wait, because the keepers lack the copies of more than so many `steps`. Every
+    /// acknowledgement waits for all earlier copies, so running further ahead would only make all of them late.
+    fn is_ahead_of_keepers(&mut self, state: &State, now: Millis, steps: usize) -> bool {
+        let (unsaved, intake) = (self.keeping.unsaved(state), &mut self.intake);
+        let has_shrunk = unsaved < std::mem::replace(&mut intake.unsaved, unsaved);
+        let is_waiting = now < intake.waits_until && unsaved > self.budget.step;
+        if is_waiting && has_shrunk {
+            intake.waits_until = now + KEEPERS_WAIT_MS;
+        }
+        is_waiting && unsaved > steps * self.budget.step && self.is_trusted(state)
+    }
+
+    /// Whether attestations must wait for the version of a [round](crate::round), which would otherwise wait for
+    /// their write. Only the fence needs them, and the ledger is idle while the sites sign. Rounds may follow
+    /// each other, so the wait has a limit of its own.
+    fn holds_attestations(&mut self, now: Millis) -> bool {
+        let is_gathering = (self.slots.round.as_ref()).is_some_and(|it| it.is_gathering(now));
+        let since = &mut self.intake.holds_attestations_since;
+        *since = (is_gathering && self.slots.attested_patients() > 0).then(|| since.unwrap_or(now));
+        since.is_some_and(|since| now < since + GRACE_MS)
+    }
+
     /// Takes attestations up to `limit_bytes`, and returns their work. They take turns with long calls.
     pub(super) fn add_attestations(
         &mut self,
         entry: &mut EntryBuilder,
         limit_bytes: usize,
     ) -> Work {
+        if self.holds_attestations(entry.now) || self.is_ahead_of_keepers(entry.state, entry.now, 2)
+        {
+            return 0;
+        }
         let limit = match self.intake.owes_long_call {
             true => self.budget.short_call,
             false => self.budget.step,
@@ -131,11 +168,15 @@ impl LeaderState {
             ..Round::of(self.budget, Lane::Long)
         };
         // An erasure that has waited for one long step does not wait for a second.
-        if !(self.intake.was_long && short.has_erasure) {
+        let gives_way = self.intake.was_long && short.has_erasure;
+        if !gives_way && !self.is_ahead_of_keepers(entry.state, entry.now, 1) {
             self.take_calls(entry, &mut long, &mut bytes);
             self.intake.owes_long_call = long.is_full && long.spent == attested;
         }
         self.intake.was_long = long.spent - attested > self.budget.step / 2;
+        if long.spent > self.budget.step / 2 {
+            self.intake.waits_until = entry.now + KEEPERS_WAIT_MS;
+        }
         // Nor does it wait for the turn of its own hospital's load, which it may not pass.
         let mut ahead = Round {
             is_for_erasures: true,
@@ -162,6 +203,12 @@ impl LeaderState {
             }
             let session = self.sessions.get_mut(&site).expect("it has a call");
             let waiting = session.calls.at(place);
+            // Every keeper gives back the same copies, and only the first of them is any work.
+            if let Call::RestoreCopies(copies) = &mut waiting.call {
+                copies.retain(|sealed| !self.taken_back.contains(&sealed.name));
+                let work = least_work(entry.state, site, &waiting.call, 0).max(self.budget.call());
+                (waiting.least_work, waiting.work) = (work, work);
+            }
             if !round.has_room_for(waiting.work) {
                 round.is_full = true;
                 return;
@@ -195,16 +242,9 @@ impl LeaderState {
     ) {
         let session = self.sessions.get_mut(&site).expect("it had a call");
         let link = session.link;
-        match (&mut call, &portion) {
-            (Call::Erase(orders), Some(portion)) => {
-                session.cut_lists +=
-                    usize::from(orders.len() - portion.first > self.budget.short_call);
-                portion.cut(orders);
-            }
-            (Call::RestoreCopies(copies), _) => {
-                copies.retain(|sealed| !self.taken_back.contains(&sealed.name));
-            }
-            _ => {}
+        if let (Call::Erase(orders), Some(portion)) = (&mut call, &portion) {
+            session.cut_lists += usize::from(orders.len() - portion.first > self.budget.short_call);
+            portion.cut(orders);
         }
         if entry.state.is_halted() {
             self.left_out.hear_call(site, &call);

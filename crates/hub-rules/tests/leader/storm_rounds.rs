@@ -83,6 +83,69 @@ fn the_last_holders_get_as_long_again_and_then_have_a_version_of_their_own() {
     assert_eq!(take_versions(&mut script), [5]);
 }
 
+fn attest_purges(script: &mut Script, holders: RangeInclusive<u16>) {
+    for site in holders {
+        let purge = Attested {
+            pseudonyms: vec![Pseudonym([0; 16])],
+            work: Work::Listed(Vec::new()),
+        };
+        let mut message = script.attestation(site, vec![purge]);
+        if let ToHub::Attest(attestation) = &mut message {
+            attestation.claim = Claim::Purged;
+        }
+        script.say(site, message);
+    }
+}
+
+fn attestations(script: &Script) -> usize {
+    let events = script.entries.iter().flat_map(|entry| &entry.events);
+    events
+        .filter(|it| matches!(it, Event::Attest { .. }))
+        .count()
+}
+
+#[test]
+fn attestations_leave_the_ledger_to_the_rounds_version_and_follow_it_at_once() {
+    let mut script = storm();
+    attest_purges(&mut script, 1..=SITES);
+    offer_clean(&mut script, 1..=SITES - 1, "clean");
+    assert_eq!(attestations(&script), 0);
+    let applied = script.hub.state().erasures().last_erasure(SiteId(SITES));
+    for message in offer(&everyone(), applied, "clean", 1) {
+        script.hub.receive(script.now, SITES.into(), message);
+    }
+    // The version's write takes a while, so other work would wait for the signatures.
+    script.hub.next_write(script.now, script.now).unwrap();
+    script.now += 50;
+    script.hub.written(script.now);
+    assert!(
+        script.is_included(1) && script.hub.state().watermark() == script.hub.state().last_index()
+    );
+    script.write_all();
+    assert_eq!(attestations(&script), 100);
+}
+
+#[test]
+fn a_late_holders_version_goes_right_behind_the_list_and_is_sent_anew_if_that_is_given_up() {
+    let mut script = storm();
+    offer_clean(&mut script, 1..=99, "clean");
+    script.pass(100, &everyone());
+    let list = last_version(&script, 1);
+    offer_clean(&mut script, 100..=100, "clean");
+    let late = last_version(&script, 1);
+    assert_eq!((late.behind, late.slots.len()), (Some(list.log_index), 1));
+
+    script.unanswered.remove(&1);
+    let giving_up = ToHub::Missed {
+        log_index: list.log_index,
+        collected: Vec::new(),
+    };
+    script.say(1, giving_up);
+    let again = last_version(&script, 1);
+    assert_eq!(again.log_index, late.log_index);
+    assert_eq!((again.behind, again.slots.len()), (None, 100));
+}
+
 #[test]
 fn no_offer_waits_over_a_second_for_the_others() {
     let mut script = storm();
@@ -126,6 +189,20 @@ fn a_round_begins_only_once_the_last_has_been_received() {
     script.unanswered = unanswered;
     script.pass(50, &everyone());
     assert_eq!(last_round(&script, 1), Some(everyone()));
+}
+
+#[test]
+fn new_records_make_half_as_many_versions_among_twice_as_many_hospitals() {
+    let versions = |sites| {
+        let mut script = serving(3, sites);
+        script.entries.clear();
+        for step in 0..100 {
+            offer_clean(&mut script, 1..=1, &step.to_string());
+            script.pass(50, &Vec::from_iter(1..=sites));
+        }
+        take_versions(&mut script).len()
+    };
+    assert_eq!([100, 200].map(versions), [1 + 20, 1 + 10]);
 }
 
 #[test]
