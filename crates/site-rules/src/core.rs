@@ -11,12 +11,12 @@ use tamsin_protocol::{
 };
 use tamsin_transparency::Hash;
 
-use super::collecting::Shelves;
 use super::exchange::Exchange;
 use super::holdings::Holdings;
 use super::interface::{ClientRequest, Disk, Outcome, Output, Settings, Trouble, Verdict};
 use super::memory::{Memory, Note};
 use super::serving::Serving;
+use super::shelves::Shelves;
 use super::trail_check::TrailCheck;
 use super::versions::Versions;
 
@@ -51,8 +51,7 @@ pub(super) struct Core {
     pub(super) accepted: Option<Digest>,
     /// The head last handed to [`Output::Save`].
     pub(super) saved: Option<SignedHead>,
-    /// When the next page of copies may be asked for. Never, while one is being saved.
-    pub(super) next_page_at: Option<Millis>,
+    pub(super) fetched: crate::recovery::Fetched,
     pub(super) holdings: Holdings,
     pub(super) unenrolling: Unenrolling,
     /// Whether [`Memory::losses`] has every loss that `holdings` knows of.

@@ -9,6 +9,7 @@
 //!
 //! A seed decides the scenario and every event in it, so it replays a failure exactly.
 
+mod budgets;
 mod charts;
 mod chronology;
 mod completions;
@@ -36,6 +37,7 @@ mod persons;
 mod recovery_log;
 mod reprieves;
 mod rollback;
+mod rounds;
 mod scenario;
 mod site;
 mod stays;
@@ -64,6 +66,8 @@ pub struct Counts {
     pub steps: u64,
     /// Simulated time.
     pub simulated_ms: u64,
+    /// Lists of which a step took only the beginning.
+    pub cut_lists: u64,
     /// Faults injected.
     pub faults: u64,
     /// Times that a hub took the lead.
@@ -78,8 +82,10 @@ pub struct Counts {
     pub starts_by_keepers: u64,
     /// Times that a site served a version before all its members had arrived.
     pub partial_versions: u64,
-    /// Covers that sites collected from hubs that did not lead.
+    /// Covers that sites collected from the hubs' shelves.
     pub collected_covers: u64,
+    /// Steps after which a site had covers that no version had listed yet.
+    pub steps_with_covers_ahead: u64,
     /// Versions that a site gave up, because some of their covers did not come.
     pub missed_versions: u64,
     /// Hospitals that joined.
@@ -152,6 +158,7 @@ impl std::ops::AddAssign for Counts {
     fn add_assign(&mut self, other: Self) {
         self.steps += other.steps;
         self.simulated_ms += other.simulated_ms;
+        self.cut_lists += other.cut_lists;
         self.faults += other.faults;
         self.takeovers += other.takeovers;
         self.recoveries += other.recoveries;
@@ -160,6 +167,7 @@ impl std::ops::AddAssign for Counts {
         self.starts_by_keepers += other.starts_by_keepers;
         self.partial_versions += other.partial_versions;
         self.collected_covers += other.collected_covers;
+        self.steps_with_covers_ahead += other.steps_with_covers_ahead;
         self.missed_versions += other.missed_versions;
         self.admissions += other.admissions;
         self.joint_decisions += other.joint_decisions;

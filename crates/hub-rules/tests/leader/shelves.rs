@@ -1,13 +1,14 @@
 //! Versions that only list their covers, and the shelves from which sites collect those.
 
 use tamsin_hub_rules::Shelf;
+use tamsin_protocol::sealing::Keyring;
 use tamsin_protocol::*;
 
 use crate::members::offer_parts;
 use crate::script::*;
 
-/// The leader of so many hubs, with a base of each site in service. Site 1 holds the patient.
-fn serving(hubs: u8, sites: u16) -> Script {
+/// The leader of so many hubs, with a base of each site in service. Each holds the patients 0 to 7.
+pub fn serving(hubs: u8, sites: u16) -> Script {
     let mut hub = hub(1, hubs, sites, true);
     hub.observe(0, &[], 0);
     let mut script = Script::of(hub, &[]);
@@ -38,7 +39,7 @@ fn offer_all(script: &mut Script, sites: u16, base: &str) {
     }
 }
 
-/// Erases a patient whom every site holds, and publishes the new bases of the first so many.
+/// Erases a patient, and publishes the new bases of the first so many sites.
 fn erase(script: &mut Script, patient: u8, offering: u16) {
     let call = ToHub::Call(0, Call::erase([Pseudonym([patient; 16])]));
     script.hub.receive(script.now, 2, call);
@@ -48,7 +49,7 @@ fn erase(script: &mut Script, patient: u8, offering: u16) {
     script.write_all();
 }
 
-fn last_version(script: &Script, site: u16) -> VersionUpdate {
+pub fn last_version(script: &Script, site: u16) -> VersionUpdate {
     let version = script.said.iter().rev().find_map(|said| match said {
         (to, ToSite::Version { version, .. }) if *to == site => Some(version.clone()),
         _ => None,
@@ -56,7 +57,7 @@ fn last_version(script: &Script, site: u16) -> VersionUpdate {
     version.expect("the site was sent a version")
 }
 
-fn listed(version: &VersionUpdate) -> Vec<Digest> {
+pub fn listed(version: &VersionUpdate) -> Vec<Digest> {
     let digests = version.slots.iter().filter_map(|slot| match slot {
         SlotUpdate::Listed(_, digest) => Some(*digest),
         _ => None,
@@ -80,11 +81,12 @@ fn a_storm_costs_the_leader_under_a_tenth_of_a_round_if_other_hubs_can_carry_it(
 
 #[test]
 fn a_small_federation_and_a_single_erasure_take_no_further_round_trip() {
-    for (sites, offering) in [(10, 10), (100, 1)] {
+    for (sites, patient, offering) in [(10, 0, 10), (100, 99, 1)] {
         let mut script = serving(3, sites);
         let is_shelving = script.said.iter().any(|(_, it)| *it == ToSite::UseShelves);
         assert_eq!(is_shelving, sites == 100);
-        erase(&mut script, 0, offering);
+        script.enrol(1, Pseudonym([99; 16]));
+        erase(&mut script, patient, offering);
         assert_eq!(listed(&last_version(&script, 1)), []);
     }
 }
@@ -126,18 +128,76 @@ fn a_site_whose_versions_are_always_overtaken_is_sent_one_that_encloses_its_cove
     assert_eq!(lists, [true, true, false, true]);
 }
 
+/// Site 1 connects again, and has every key but no cover. Returns how many covers it is to collect.
+fn listed_on_return(script: &mut Script, sites: u16) -> usize {
+    let readers = Vec::from_iter(1..=sites);
+    let [ToHub::Keys(keyring), _] = offer(&readers, 0, "", 1) else {
+        panic!("keys go first");
+    };
+    let held = (2..=sites).map(|maker| Keyring::fingerprint(SiteId(maker), keyring.root()));
+    let hello = Hello {
+        recovering: false,
+        ..script.memory(1)
+    };
+    script.hub.disconnect(1);
+    script.hub.connect(1, key(1).verifying_key());
+    for message in [ToHub::Hello(hello), ToHub::Holds(held.collect())] {
+        script.hub.receive(script.now, 1, message);
+    }
+    script.said.clear();
+    script.write_all();
+    listed(&last_version(script, 1)).len()
+}
+
+#[test]
+fn the_first_version_of_a_session_lists_the_covers_that_are_still_on_the_shelves() {
+    let mut script = serving(3, 100);
+    erase(&mut script, 0, 100);
+    assert_eq!(listed_on_return(&mut script, 100), 100);
+    script.unanswered.remove(&1);
+    let (log_index, collected) = (last_version(&script, 1).log_index, Vec::new());
+    let giving_up = ToHub::Missed {
+        log_index,
+        collected,
+    };
+    script.say(1, giving_up);
+    let again = last_version(&script, 1);
+    assert_eq!((again.slots.len(), listed(&again).len()), (100, 0));
+
+    script.pass(6_000, &Vec::from_iter(1..=100));
+    assert_eq!(listed_on_return(&mut script, 100), 0);
+}
+
+#[test]
+fn a_storms_list_goes_to_all_sites_at_once() {
+    let mut script = serving(3, 250);
+    erase(&mut script, 0, 250);
+    assert!((1..=250).all(|site| listed(&last_version(&script, site)).len() == 250));
+}
+
 /// Site 1 leaves a cover on `shelf`. Returns the message that asks for it.
 fn shelve(shelf: &mut Shelf, now: Millis, applied: LogIndex, content: &str) -> ToHub {
     let [_, ToHub::Offer { contribution, .. }] = offer(&[], applied, content, 1) else {
         panic!("an offer follows its keys");
     };
     let cover = ShelvedCover::of(&contribution.cover()).unwrap();
-    let wanted = ToHub::Collect([(SiteId(1), cover.digest())].into());
-    shelf.receive(now, SiteId(1), ToHub::Shelve { applied, cover });
+    let wanted = ToHub::Collect(WantedCovers {
+        covers: [(SiteId(1), WantedCover::Listed(cover.digest()))].into(),
+        enough_bytes: 1,
+    });
+    shelf.receive(
+        now,
+        SiteId(1),
+        ToHub::Shelve {
+            applied,
+            round: None,
+            cover,
+        },
+    );
     wanted
 }
 
-fn has(shelf: &mut Shelf, wanted: &ToHub) -> bool {
+pub fn has(shelf: &mut Shelf, wanted: &ToHub) -> bool {
     shelf.receive(0, SiteId(2), wanted.clone()) != Some(ToSite::Covers(Vec::new()))
 }
 
