@@ -111,16 +111,10 @@ impl Office {
         let register = Arc::new(Mutex::new(Register::new(approval, &scratch)));
         let chronicle = Arc::new(Mutex::new(Chronicle::on(&scratch)));
         let (its_register, its_chronicle) = (register.clone(), chronicle.clone());
-        let replicas = tamsin_scratch::fill_while_reading(
-            |event| lock(&register).apply(&event),
-            |event: &Event| event.pseudonyms.len(),
-            |give| {
-                Replicas::open(disks, owner, |id, event| {
-                    lock(&chronicle).replay(id, &event);
-                    give(event);
-                })
-            },
-        )?;
+        let replicas = Replicas::open(disks, owner, |id, event| {
+            lock(&register).apply(&event);
+            lock(&chronicle).replay(id, &event);
+        });
         let (mark, was_opened) = (replicas.mark.subscribe(), replicas.are_alike());
         let ((tasks, queue), (report, trouble)) = (mpsc::channel(), watch::channel(None));
         std::thread::Builder::new()

@@ -3,7 +3,6 @@
 //! The files end with the process, and each start fills new ones from the recovery log and the audit
 //! trail. So no backup, crash or upgrade can leave a wrong one behind, and none is ever synced.
 
-mod filling;
 mod filter;
 mod merged;
 mod sorted_file;
@@ -14,7 +13,6 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-pub use filling::fill_while_reading;
 use filter::Probe;
 use merged::Merged;
 use sorted_file::{SortedFile, Writer};

@@ -62,14 +62,6 @@ fn a_file_of_a_million_rows_is_seldom_read_for_a_key_that_it_lacks() {
 }
 
 #[test]
-fn all_that_is_read_is_filled_in_in_its_order() {
-    let mut filled = Vec::new();
-    let read = |give: &mut dyn FnMut(_)| (0..10_001).for_each(give);
-    crate::fill_while_reading(|item| filled.push(item), |item| item % 7, read).unwrap();
-    assert!(filled.into_iter().eq(0..10_001));
-}
-
-#[test]
 #[should_panic(expected = "does not match its checksum")]
 fn a_damaged_row_does_not_pass_for_an_absent_one() {
     let file = tempfile::tempfile().unwrap();
