@@ -21,6 +21,9 @@ The client's wait could begin only then, and took 0.7 s on a list that was done.
 | A lookup of the link's last list has no ids. | da3f741a | 800 kB, or 0.13 s | under 20 bytes |
 | Followers share their looks, and count distinct statuses. | 2ddbdbc8 | one lookup for each follower | two for a thousand |
 
+Together, the two changes to the tables cut the time from the client's first byte to the call. Over twenty lists on a busy machine, it grew from about 0.18 to 0.36 s before, and from 0.06 to 0.14 s after.
+At 400 hospitals, with the changes to the leader too, the call left after 0.17 to 0.28 s where it had taken 0.32 to 0.46. Of that, 0.1 s is the client's upload. The 202 came after 1.2 to 1.4 s, and no longer held the completion up.
+
 ## The deposit
 
 | option | verdict |
@@ -56,6 +59,8 @@ A filter takes 1.3 bytes of memory for each row of a table, where it took 256 Ki
 
 ## What is left
 
+- **The call took 0.24 to 0.27 s to reach the leader, where the line needs 0.15.** We did not find why. [An idle link keeps its window](three-writes.md), so slow start explains only a new link's 0.41 s.
+- The deposit is a write of 0.11 s between the storm's entry and its version. It falls mostly in the time that the holders need anyway.
 - The site makes 50,000 statuses from the acceptance, which took 87 ms of a virtual machine. That delays the 202 and not the erasure.
 - The asker's trail is compared with the ledger in ten pages of 80 kB for each storm. That took the leader 39 ms. It is how a lost line of the trail shows, so we left it.
 - The leader still makes a status for each erasure when it answers a wait. It does so on other threads, while the keepers save the completions.
