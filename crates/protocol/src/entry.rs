@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use ed25519_dalek::{Signature, VerifyingKey};
 use serde::{Deserialize, Serialize};
-use tamsin_transparency::{Hash, Tree, leaf_hash};
+use tamsin_transparency::{Hash, Tree, leaf_hash, root_of};
 
 use crate::encoding::encode;
 use crate::governance::{Approval, Attachment, Ballot, Governance, OpenProposal, Proposal};
@@ -379,6 +379,8 @@ pub enum Event {
     /// The keepers have been heard by a new leader, or by one that may have been resumed with its memory, so
     /// a new [`Era`](crate::Era) begins. This is of the third vocabulary.
     BeginEra,
+    /// The keepers are to get the era's accounts of the next batch of open erasures. This is of the fourth vocabulary.
+    Restate,
 }
 
 /// The terms on which a federation starts.
@@ -582,10 +584,7 @@ pub struct Header {
 impl Header {
     /// What [`Header::rosters`] is for these roots.
     pub fn rosters_root(roots: impl Iterator<Item = Hash>) -> Hash {
-        roots
-            .map(|root| leaf_hash(&root.0))
-            .collect::<Tree>()
-            .root()
+        root_of(&Vec::from_iter(roots.map(|root| leaf_hash(&root.0))))
     }
 
     /// The leaf itself.

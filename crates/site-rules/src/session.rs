@@ -18,8 +18,8 @@ use super::interface::{Disk, Output, Recalled, Trouble, Verdict};
 use super::recovery::{Fetching, History, Restoring};
 use super::reports::StatedLoss;
 use super::reprieves::Reprieves;
-use super::shelves::Source;
 use super::shelving::Shelving;
+use super::wants::Source;
 
 /// How long a purge waits for its retraining, so that one signature can cover both. A learner that
 /// subtracts needs a few milliseconds.
@@ -199,6 +199,7 @@ impl Session {
                 if self.consented_after.take_if(|at| *at < asked_at).is_some() {
                     core.recovery = None;
                 }
+                core.steadiness.note_grant(lease_ms, core.lease_ms());
                 let lease_ms = lease_ms.min(core.lease_ms());
                 core.serving
                     .grant(&mut core.outputs, asked_at, lease_ms, watermark);
@@ -251,6 +252,7 @@ impl Session {
                 (self.fetching).receive(core, page, replaces_all, &omissions)?;
                 self.fetching.advance(core, now, self.history.head);
             }
+            ToSite::Recovering(_) => {}
             ToSite::Attested(root) => {
                 let pseudonyms = self.attesting.remove(&root).unwrap_or_default();
                 pseudonyms
@@ -271,10 +273,9 @@ impl Session {
                 if !provenance.shows(&version, self.head()) {
                     return Err(Some(Trouble::Forged("the ledger does not have it")));
                 }
-                if self.collecting.is_waiting() {
+                if !(self.collecting).take(now, version, core.shelves.ahead.as_ref()) {
                     return Err(None);
                 }
-                (self.collecting).begin(now, version, core.shelves.ahead.as_ref());
                 return self.take_collected(core, now);
             }
             ToSite::UseShelves => {
@@ -404,10 +405,12 @@ impl Session {
         let (lease_ms, outputs) = (core.lease_ms(), &mut core.outputs);
         match (self.collecting).advance(now, lease_ms, &mut core.shelves, outputs) {
             None => {}
-            Some(Collected::Whole(version)) => {
-                core.shelves.leave_round_for(version.log_index);
-                core.send(ToHub::Received(version.log_index));
-                core.versions.receive(&version)?;
+            Some(Collected::Whole(versions)) => {
+                for version in versions {
+                    core.shelves.leave_round_for(version.log_index);
+                    core.send(ToHub::Received(version.log_index));
+                    core.versions.receive(&version)?;
+                }
             }
             Some(Collected::Missed(log_index, collected)) => {
                 core.versions.receive_reports(Default::default());

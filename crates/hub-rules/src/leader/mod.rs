@@ -21,9 +21,9 @@ use std::sync::Arc;
 
 use ed25519_dalek::VerifyingKey;
 use tamsin_protocol::{
-    Application, CallId, CopyName, Event, Incarnation, LogIndex, Millis, Precautions, Query,
-    ReceiptKey, Reply, RosterSnapshot, SignedConfiguration, SignedHead, Signer, SiteId, Subject,
-    ToSite,
+    Application, BRIEF_LEASE_MS, CallId, CopyName, Event, Incarnation, LogIndex, Millis,
+    Precautions, Query, ReceiptKey, Reply, RosterSnapshot, SignedConfiguration, SignedHead, Signer,
+    SiteId, Subject, ToSite,
 };
 use tamsin_state::State;
 use tamsin_transparency::Growth;
@@ -32,7 +32,7 @@ use super::entry_builder::DeferredReply;
 use super::fan_out::FanOut;
 use super::gathering::Gathering;
 use super::head_proofs::HeadProofs;
-use super::laggards::{BRIEF_LEASE_MS, Laggards};
+use super::laggards::Laggards;
 use super::leases::Leases;
 use super::listing::Listing;
 use super::output::{LinkId, Output};
@@ -293,6 +293,10 @@ impl LeaderState {
         self.keeping.advance(state);
         outputs.extend(self.confirmations.release(state, &self.keeping, now));
         self.release_counts(state, outputs, now);
+        if let Some(progress) = self.keeping.progress.take_report(state, now) {
+            let welcomed = self.sessions.values().filter(|it| it.is_welcomed());
+            outputs.extend(welcomed.map(|it| Output::Send(it.link, ToSite::Recovering(progress))));
+        }
     }
 
     fn send_pages(&mut self, state: &State, outputs: &mut Vec<Output>, now: Millis) {
