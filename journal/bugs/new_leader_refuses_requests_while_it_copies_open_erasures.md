@@ -4,9 +4,22 @@
 
 **How it showed.** With 500,000 erasures waiting for a hospital that was away, the leader of three hubs was killed. Another took over at once, but requests got 503 for about ten seconds. The refusals said that too few keepers were saving, although they were.
 
-**The cause,** as read from the code. [Every leader begins an era](../decisions/every-leader-begins-an-era.md), which copies every open erasure to the keepers again. No reply is released before a quorum has them all (`crates/hub-rules/src/recovery/keeping.rs`).
+**The cause.** [Every leader begins an era](../decisions/every-leader-begins-an-era.md), which gives the keepers a new account of every open erasure. The keepers save the history in order, so a new request's copy lay behind all of those.
 
-**It is open.** No fix has been tried. A new request should wait only for its own copy and for the start of the era.
+**The fix.** An era now *restates* the open erasures in batches of 65,536, the newest first (`state/src/across/recovery/restating.rs`). The leader writes `Restate` for the next batch when a quorum has less than one left to save.
+A reply goes out after the first batch if it has only statuses of erasures without links, and each was accepted after everything that the first batch lacks. Any other reply still waits for the last batch, since the new accounts are what overrules a completion that nobody was told of.
+[A keeper is not sent the pseudonyms again](../decisions/each-pseudonym-once.md), so the accounts take about 2 bytes each on the link, where they took 17.
 
-**The test.** [Its script](../../tests/known_bugs/overload/new_leader_refuses_requests_while_it_copies_open_erasures.py) is an expected failure, which runs only [on demand](../../tests/known_bugs/README.md).
-It has not yet been seen to fail. With 500,000 erasures, its one run had the request accepted after 6.5 s, which is within the 8 s that a site gives a call. It now has a million, and has not been run to its end at that size.
+| option | why it was or was not chosen |
+|---|---|
+| One mark that says that the era stands by everything open. | It would cost nothing. But an account does not say at which entry it was given, so a recovery could not tell which accounts of the last era the mark covers. |
+| A list of its own for the era's accounts. | A keeper's bookmark would need a fourth count, and bookmarks are stored at every site and in the ledger. |
+| Batches, the oldest first. | A request that reaches the new leader just before its era begins is the newest open erasure, and would wait for the last batch. |
+| **Batches, the newest first.** | Chosen. A storm that was under way is in the first batch too. |
+
+Reading the first version found two gaps. An erasure that completes before its batch gets no account there, so the other replies also wait for the completions up to the last batch.
+And what was saved in one era must not release a reply under the next era's rule of which erasures are new.
+
+**The test.** `streaming::a_new_leader_takes_requests_before_it_has_restated_all_that_is_open_but_tells_nothing_of_the_rest` in `hub-rules/tests/leader` looks at the keepers' disks at the moment of each reply.
+
+**The cost.** The ledger has a new event, of the fourth vocabulary. While more than one batch is open, questions about older erasures still wait for all of them after a change of leader, and get 503 if that takes over five seconds.

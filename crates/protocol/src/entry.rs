@@ -379,8 +379,9 @@ pub enum Event {
     /// The keepers have been heard by a new leader, or by one that may have been resumed with its memory, so
     /// a new [`Era`](crate::Era) begins. This is of the third vocabulary.
     BeginEra,
-    /// The keepers are to get the era's accounts of the next batch of open erasures. This is of the fourth vocabulary.
-    Restate,
+    /// The keepers are to get the era's accounts of this many more open erasures, and later eras begin with a batch
+    /// of that size. This is of the fourth vocabulary.
+    Restate(usize),
 }
 
 /// The terms on which a federation starts.

@@ -167,7 +167,9 @@ impl LeaderState {
             entry
                 .events
                 .extend(self.keeping.note_for_successors(state, now));
-            entry.events.extend(self.keeping.take_era(state));
+            entry
+                .events
+                .extend(self.keeping.take_era(state, self.budget.step));
         }
         if must_begin_setting_aside(&entry, trusted) {
             entry.events.insert(0, Event::BeginSettingAside);

@@ -12,9 +12,7 @@ use tamsin_protocol::{
     Bookmark, Event, Hello, KnownPlaces, LogIndex, Millis, Page, Precautions, Reach, ReceiptKey,
     SealedCopies, SiteId, ToSite,
 };
-use tamsin_state::{
-    Guard, KEEPERS_MAX, RESTATED_MAX, State, is_quorum, lease_witnesses, quorum_of,
-};
+use tamsin_state::{Guard, KEEPERS_MAX, State, is_quorum, lease_witnesses, quorum_of};
 
 use super::continuity::Continuity;
 use super::flight::Flight;
@@ -323,12 +321,12 @@ impl Keeping {
     }
 
     /// The event that begins an [era](tamsin_protocol::Era) in the next entry, if a break has just ended. Or
-    /// else the one that goes on with the last, if a quorum will soon have nothing left to save.
-    pub(crate) fn take_era(&mut self, state: &State) -> Option<Event> {
+    /// else the one that goes on with the last, if a quorum has less than a `batch` left to save.
+    pub(crate) fn take_era(&mut self, state: &State, batch: usize) -> Option<Event> {
         let Some(event) = self.continuity.take_era() else {
-            let is_wanted =
-                self.kept_of_newest.reach.requests + RESTATED_MAX > state.reach().requests;
-            return (state.is_restating() && is_wanted).then_some(Event::Restate);
+            let is_wanted = self.kept_of_newest.reach.requests + batch > state.reach().requests;
+            let is_due = (state.is_restating() && is_wanted) || state.restated_max() != batch;
+            return is_due.then_some(Event::Restate(batch));
         };
         // The next era may leave fewer erasures for later than this one has.
         self.kept_of_newest = self.kept;

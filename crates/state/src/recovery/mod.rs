@@ -29,6 +29,8 @@ pub(crate) enum Survey {
 pub(crate) struct Restating {
     /// The index of the newest erasure that is left.
     pub(crate) next: Option<usize>,
+    /// The size of a batch, if a leader has named one.
+    pub(crate) batch: Option<usize>,
     /// No erasure that was left for a later batch than the first was accepted after this.
     pub(crate) last_late: LogIndex,
     /// The end of the history after the last of those batches.

@@ -10,7 +10,7 @@ use tamsin_protocol::{LogIndex, Reach, Vocabulary};
 use crate::State;
 use crate::recovery::Restating;
 
-/// The longest list fits into one batch.
+/// The size of a batch until a leader names another. The longest list fits into it.
 pub const RESTATED_MAX: usize = 1 << 16;
 
 impl State {
@@ -21,25 +21,32 @@ impl State {
             return self.note_given_back(open.into_iter());
         }
         let end = self.erasures.end_of_incomplete_by(log_index);
-        let left = self.erasures.restate_before(end, RESTATED_MAX);
+        let left = self.erasures.restate_before(end, self.restated_max());
         // A halt can date an erasure anew, so that it seems newer than those that follow it.
         let accepted = |index| self.erasures.all().at(index).1.accepted;
         let last_late = left.map(|index| accepted(index).max(self.recovery.resumed_at));
         self.recovery.restating = Restating {
             next: left,
+            batch: self.recovery.restating.batch,
             last_late: last_late.unwrap_or(0),
             end: Reach::default(),
         };
     }
 
     /// See [`Event::Restate`](tamsin_protocol::Event::Restate).
-    pub(crate) fn restate_more(&mut self) {
+    pub(crate) fn restate_more(&mut self, batch: usize) {
+        self.recovery.restating.batch = Some(batch);
         if let Some(newest) = self.recovery.restating.next {
-            self.recovery.restating.next = self.erasures.restate_before(newest + 1, RESTATED_MAX);
+            self.recovery.restating.next = self.erasures.restate_before(newest + 1, batch);
             if !self.is_restating() {
                 self.recovery.restating.end = self.reach();
             }
         }
+    }
+
+    /// How many erasures a batch has.
+    pub fn restated_max(&self) -> usize {
+        self.recovery.restating.batch.unwrap_or(RESTATED_MAX)
     }
 
     /// Whether the last era has further batches to restate.
