@@ -321,11 +321,12 @@ impl Keeping {
     }
 
     /// The event that begins an [era](tamsin_protocol::Era) in the next entry, if a break has just ended. Or
-    /// else the one that goes on with the last, if a quorum has less than a `batch` left to save.
+    /// else the one that goes on with the last, once a quorum has begun to save the last `batch`.
     pub(crate) fn take_era(&mut self, state: &State, batch: usize) -> Option<Event> {
         let Some(event) = self.continuity.take_era() else {
-            let is_wanted = self.kept_of_newest.reach.requests + batch > state.reach().requests;
-            let is_due = (state.is_restating() && is_wanted) || state.restated_max() != batch;
+            let is_begun = |end: Reach| self.kept_of_newest.reach.requests + batch > end.requests;
+            let is_due =
+                state.restated_so_far().is_some_and(is_begun) || state.restated_max() != batch;
             return is_due.then_some(Event::Restate(batch));
         };
         // The next era may leave fewer erasures for later than this one has.

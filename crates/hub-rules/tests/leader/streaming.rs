@@ -443,7 +443,7 @@ fn a_new_leader_takes_requests_before_it_has_restated_all_that_is_open_but_tells
     }
     federation.settle();
     federation.change_leader();
-    assert!(federation.script.hub.state().is_restating());
+    assert!(federation.script.hub.state().restated_so_far().is_some());
 
     let Federation {
         script, keepers, ..

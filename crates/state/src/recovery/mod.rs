@@ -33,7 +33,7 @@ pub(crate) struct Restating {
     pub(crate) batch: Option<usize>,
     /// No erasure that was left for a later batch than the first was accepted after this.
     pub(crate) last_late: LogIndex,
-    /// The end of the history after the last of those batches.
+    /// The end of the history after the last batch so far, unless the first had all.
     pub(crate) end: Reach,
 }
 

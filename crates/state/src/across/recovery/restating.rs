@@ -29,7 +29,7 @@ impl State {
             next: left,
             batch: self.recovery.restating.batch,
             last_late: last_late.unwrap_or(0),
-            end: Reach::default(),
+            end: left.map_or(Reach::default(), |_| self.reach()),
         };
     }
 
@@ -38,9 +38,7 @@ impl State {
         self.recovery.restating.batch = Some(batch);
         if let Some(newest) = self.recovery.restating.next {
             self.recovery.restating.next = self.erasures.restate_before(newest + 1, batch);
-            if !self.is_restating() {
-                self.recovery.restating.end = self.reach();
-            }
+            self.recovery.restating.end = self.reach();
         }
     }
 
@@ -49,15 +47,16 @@ impl State {
         self.recovery.restating.batch.unwrap_or(RESTATED_MAX)
     }
 
-    /// Whether the last era has further batches to restate.
-    pub fn is_restating(&self) -> bool {
-        self.recovery.restating.next.is_some()
+    /// The end of the history after the last batch so far, if further batches are to come.
+    pub fn restated_so_far(&self) -> Option<Reach> {
+        let restating = self.recovery.restating;
+        restating.next.map(|_| restating.end)
     }
 
     /// Whether the history up to `reach` has all the last era's batches after the first, and the completions
     /// of the erasures that those have left out.
     pub fn has_later_batches_within(&self, reach: Reach) -> bool {
-        !self.is_restating() && reach.covers(self.recovery.restating.end)
+        self.restated_so_far().is_none() && reach.covers(self.recovery.restating.end)
     }
 
     /// Whether an erasure that was accepted at `log_index` needs no batch after the last era's first.
