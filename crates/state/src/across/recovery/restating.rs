@@ -10,7 +10,7 @@ use tamsin_protocol::{LogIndex, Reach, Vocabulary};
 use crate::State;
 use crate::recovery::Restating;
 
-/// The longest list fits into one batch.
+/// The size of a batch until a leader names another. The longest list fits into it.
 pub const RESTATED_MAX: usize = 1 << 16;
 
 impl State {
@@ -21,36 +21,42 @@ impl State {
             return self.note_given_back(open.into_iter());
         }
         let end = self.erasures.end_of_incomplete_by(log_index);
-        let left = self.erasures.restate_before(end, RESTATED_MAX);
+        let left = self.erasures.restate_before(end, self.restated_max());
         // A halt can date an erasure anew, so that it seems newer than those that follow it.
         let accepted = |index| self.erasures.all().at(index).1.accepted;
         let last_late = left.map(|index| accepted(index).max(self.recovery.resumed_at));
         self.recovery.restating = Restating {
             next: left,
+            batch: self.recovery.restating.batch,
             last_late: last_late.unwrap_or(0),
-            end: Reach::default(),
+            end: left.map_or(Reach::default(), |_| self.reach()),
         };
     }
 
     /// See [`Event::Restate`](tamsin_protocol::Event::Restate).
-    pub(crate) fn restate_more(&mut self) {
+    pub(crate) fn restate_more(&mut self, batch: usize) {
+        self.recovery.restating.batch = Some(batch);
         if let Some(newest) = self.recovery.restating.next {
-            self.recovery.restating.next = self.erasures.restate_before(newest + 1, RESTATED_MAX);
-            if !self.is_restating() {
-                self.recovery.restating.end = self.reach();
-            }
+            self.recovery.restating.next = self.erasures.restate_before(newest + 1, batch);
+            self.recovery.restating.end = self.reach();
         }
     }
 
-    /// Whether the last era has further batches to restate.
-    pub fn is_restating(&self) -> bool {
-        self.recovery.restating.next.is_some()
+    /// How many erasures a batch has.
+    pub fn restated_max(&self) -> usize {
+        self.recovery.restating.batch.unwrap_or(RESTATED_MAX)
+    }
+
+    /// The end of the history after the last batch so far, if further batches are to come.
+    pub fn restated_so_far(&self) -> Option<Reach> {
+        let restating = self.recovery.restating;
+        restating.next.map(|_| restating.end)
     }
 
     /// Whether the history up to `reach` has all the last era's batches after the first, and the completions
     /// of the erasures that those have left out.
     pub fn has_later_batches_within(&self, reach: Reach) -> bool {
-        !self.is_restating() && reach.covers(self.recovery.restating.end)
+        self.restated_so_far().is_none() && reach.covers(self.recovery.restating.end)
     }
 
     /// Whether an erasure that was accepted at `log_index` needs no batch after the last era's first.
