@@ -338,8 +338,9 @@ async fn a_standby_goes_once_its_patient_is_erased_or_loaded_elsewhere() -> Resu
     assert!(!region.dir().join("site-1/standby.json").exists());
 
     try_to_install(&region, "site-1", &second).succeeds();
-    // The guide names these two files for a backup, so the site must need no other.
+    // The guide names two files, and the folder of the stamp.
     let names = std::fs::read_dir(region.dir().join("site-1"))?.flatten();
+    let names = names.filter(|file| file.file_name() != "standby-stamp");
     let names = names.filter(|file| file.file_name().to_string_lossy().starts_with("standby"));
     assert_eq!(names.count(), 2);
     load(region.site(2), &second[..1]).await?;
