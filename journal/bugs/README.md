@@ -11,17 +11,9 @@ These are among the [known issues](../../README.md#known-issues) and the [limits
 - [A site that wrote on another machine says that it stored nothing](site_that_wrote_on_another_machine_says_not_found.md)
 - [A successor drops the right copy of a stay](successor_drops_the_right_copy_of_a_stay.md)
 - [A hub that is cut off keeps leasing after it was restored elsewhere](cut_off_hub_keeps_leasing_after_its_restore_elsewhere.md)
-- [A list of widely linked patients stops every hospital](list_of_widely_linked_patients_stops_every_hospital.md)
-- [A holder that comes back stops every hospital](returning_holder_stops_every_hospital.md)
 - [Lists from several hospitals stop all requests](lists_from_several_hospitals_stop_all_requests.md)
-- [A running site on a flapping line refuses most predictions](running_site_on_a_flapping_line_refuses_most_predictions.md)
-- [Clients that follow a list kill the site](followers_of_a_list_kill_the_site.md)
 - [A patient with very many stays kills a small site](patient_with_very_many_stays_kills_a_small_site.md)
-- [Waiting requests crowd out loads and other requests](waiting_erasures_crowd_out_loads_and_requests.md)
-- [A registry of national numbers shuts out other hospitals](registry_of_national_numbers_shuts_out_other_hospitals.md)
-- [A new leader refuses requests while it copies open erasures](new_leader_refuses_requests_while_it_copies_open_erasures.md)
 - [Erased stays of one patient hold up every start](erased_stays_of_one_patient_hold_up_every_start.md)
-- [One waiting command ends every long wait](one_waiting_command_ends_every_long_wait.md)
 - [A restored, removed hospital never rejoins a recovered ledger](restored_removed_hospital_never_rejoins.md)
 - [An erased patient's date of birth can be guessed](erased_patients_date_of_birth_can_be_guessed.md)
 - [Without a base, a storm's fence waits for members](../decisions/members-travel-apart.md#what-it-gained)
@@ -98,6 +90,7 @@ These are among the [known issues](../../README.md#known-issues) and the [limits
 - [The first day of 1970 joined two strangers](first_day_of_1970_joins_two_strangers.md)
 - [A unit without a start was taken for time before intensive care](first_icu_without_a_start_is_taken_for_time_before_icu.md)
 - [The first proof of a download had six faults](first_proof_of_a_download_has_six_faults.md)
+- [Clients that followed a list killed the site](followers_of_a_list_kill_the_site.md)
 - [A forgotten constraint let lactate lower the risk](forgotten_constraint_lets_lactate_lower_the_risk.md)
 - [A forked Python client got another patient's risk](forked_python_client_gets_another_patients_risk.md)
 - [A full export that listed a deletion asked for the full export](full_export_with_a_deletion_asks_for_the_full_export.md)
@@ -117,6 +110,7 @@ These are among the [known issues](../../README.md#known-issues) and the [limits
 - [A link that came after an erasure did not count against a carrier](late_link_does_not_count_against_a_carrier.md)
 - [A late link to a number left its carriers in no draft](late_link_to_a_number_leaves_its_carriers_in_the_model.md)
 - [A stay that a later full export lacked was stored](later_full_export_that_lacks_a_whole_stay_passes.md)
+- [A list of widely linked patients stops every hospital](list_of_widely_linked_patients_stops_every_hospital.md)
 - [A list that erased 40 patients said that it erases nobody](list_that_erases_says_it_matches_nobody.md)
 - [A download that failed before its last page passed for whole](log_of_a_download_that_lacks_a_page_passes.md)
 - [A long list got 202 before its line had a second copy](long_list_gets_202_before_its_line_has_a_second_copy.md)
@@ -128,6 +122,7 @@ These are among the [known issues](../../README.md#known-issues) and the [limits
 - [A stay that moved with new values outlived its erasure](moved_stay_with_new_values_outlives_its_erasure.md)
 - [Naming the known patients left no line in the trail](naming_the_known_patients_leaves_no_line.md)
 - [A national number under its URI erased a contradicting stranger](national_number_under_its_uri_erases_a_contradicting_stranger.md)
+- [A new leader refuses requests while it copies open erasures](new_leader_refuses_requests_while_it_copies_open_erasures.md)
 - [A newcomer was killed before it had heard that its disk was whole](newcomer_is_killed_before_it_hears_that_it_is_whole.md)
 - [A nightly load erased a stranger who was waiting in a draft](nightly_load_erases_a_stranger_who_waits_in_a_draft.md)
 - [The older version of a Location beat the newer](older_version_of_a_location_beats_the_newer.md)
@@ -137,6 +132,7 @@ These are among the [known issues](../../README.md#known-issues) and the [limits
 - [One patient's export stood in for everybody's night](one_patients_export_stands_in_for_everybodys_night.md)
 - [One hospital's score raised the weight everywhere](one_score_raises_the_weight_everywhere.md)
 - [One site took the files of all](one_site_takes_the_files_named_after_another.md)
+- [One waiting command ended every long wait](one_waiting_command_ends_every_long_wait.md)
 - [Large hospitals' scores vouched for a small one's trees](other_hospitals_vouch_for_a_small_ones_trees.md)
 - [Pages in folders lost their download's log](pages_in_folders_lose_their_downloads_log.md)
 - [A patient who joined a Group late lost his first hours](patient_who_joins_a_group_late_loses_his_first_hours.md)
@@ -154,6 +150,7 @@ These are among the [known issues](../../README.md#known-issues) and the [limits
 - [A recovery dropped a draft from before the upgrade](recovery_drops_a_draft_from_before_the_upgrade.md)
 - [A recovery listed a feed's withdrawal that was never lost](recovery_lists_a_feeds_withdrawal_that_was_never_lost.md)
 - [A recovery opened a cancelled draft again](recovery_opens_a_cancelled_draft_again.md)
+- [A registry of national numbers shuts out other hospitals](registry_of_national_numbers_shuts_out_other_hospitals.md)
 - [A repeat that needed an approval reopened a cancelled draft](repeat_under_the_same_case_reopens_a_cancelled_draft.md)
 - [Requests were lost although a full mirror had their line](request_is_lost_though_a_full_mirror_has_its_line.md)
 - [A restarted site without records said that it was ready for a candidate](restarted_empty_site_says_it_is_ready_for_a_candidate.md)
@@ -163,8 +160,10 @@ These are among the [known issues](../../README.md#known-issues) and the [limits
 - [A restore took a hub's empty ledger over its good backup](restore_takes_a_hubs_empty_ledger_over_its_good_backup.md)
 - [A load stored a result from the future](result_dated_in_the_future_is_stored_by_a_load.md)
 - [A returning holder destroyed records for a request that nobody had saved](returning_holder_destroys_records_for_a_request_that_nobody_saved.md)
+- [A holder that comes back stops every hospital](returning_holder_stops_every_hospital.md)
 - [The console's review was silent on a chart that would wait in a draft](review_is_silent_on_a_chart_that_will_wait.md)
 - [A rotten file overwrote its sound spare](rotten_file_overwrites_its_sound_spare.md)
+- [A running site on a flapping line refuses most predictions](running_site_on_a_flapping_line_refuses_most_predictions.md)
 - [A score outlived its erased patients](score_of_erased_patients_stays_for_good.md)
 - [A score over the hospital's own base hid fifteen points](score_over_the_own_base_hides_what_members_are_worth.md)
 - [A search for an erased stay's id said that none was requested](search_denies_an_erased_stay.md)
@@ -184,6 +183,7 @@ These are among the [known issues](../../README.md#known-issues) and the [limits
 - [The upgrade took a chart out of its draft and completed the erasure](upgrade_takes_a_chart_out_of_its_draft_and_completes_the_erasure.md)
 - [A venous gas was read as an arterial one](venous_gas_is_read_as_arterial.md)
 - [`verify` passed a certificate that may lack a holder](verify_passes_a_certificate_that_may_lack_a_holder.md)
+- [Waiting requests crowded out loads and other requests](waiting_erasures_crowd_out_loads_and_requests.md)
 - [Hours in a ward's bed counted as intensive care](wards_bed_counts_as_intensive_care.md)
 - [One kind of notice delayed or silenced the others](webhook_is_retried_over_a_minute_apart.md)
 - [A woken site went on as if no copy had stood in for it](woken_site_goes_on_after_its_stand_in.md)
