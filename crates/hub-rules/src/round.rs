@@ -57,9 +57,13 @@ impl Round {
             .map(|(&site, &erased_at)| (site, erased_at))
     }
 
+    /// Whether `offer` of `site` has yet to take in the round's erasures.
+    pub(super) fn outdates(&self, site: SiteId, offer: &Offer) -> bool {
+        (self.holders.get(&site)).is_some_and(|&erased_at| offer.taken_in < erased_at)
+    }
+
     pub(super) fn note_offer(&mut self, site: SiteId, offer: &Offer) {
-        let is_clean = |&erased_at: &LogIndex| offer.taken_in >= erased_at;
-        if self.holders.get(&site).is_some_and(is_clean) && self.awaited.remove(&site) {
+        if !self.outdates(site, offer) && self.awaited.remove(&site) {
             self.marked.extend(offer.shelved_digest());
         }
     }

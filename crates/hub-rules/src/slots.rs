@@ -398,7 +398,10 @@ impl Slots {
                     if !has_turn(&self.pace, &self.round, now, site) && !has_ended_reprieves() => {}
                 Some(Urgency::Erasure | Urgency::Immediate) => {
                     let taken_bytes = progress.take_offer(quotas, now, site, Purpose::Offer);
-                    if taken_bytes.is_some() {
+                    // A holder that is late for its round must not wait for the round's bytes.
+                    let is_outdated =
+                        |round: &Round| (progress.offer.iter()).any(|it| round.outdates(site, it));
+                    if taken_bytes.is_some() && !self.round.as_ref().is_some_and(is_outdated) {
                         self.pace.use_turn(site);
                     }
                 }

@@ -105,6 +105,21 @@ fn a_late_holders_version_goes_right_behind_the_list_and_is_sent_anew_if_that_is
 }
 
 #[test]
+fn a_late_holder_whose_earlier_offer_is_in_the_rounds_version_does_not_wait_for_that_to_arrive() {
+    let mut script = serving(3, SITES);
+    script.enrol(SITES, Pseudonym([99; 16]));
+    erase(&mut script, 99);
+    let erased_at = script.hub.state().erasures().last_erasure(SiteId(SITES));
+    erase(&mut script, 0);
+    offer_parts(&mut script, SITES, erased_at, "without one", &[]);
+    offer_clean(&mut script, 1..=99, "clean");
+    script.entries.clear();
+    script.pass(100, &everyone());
+    offer_clean(&mut script, SITES..=SITES, "clean");
+    assert_eq!(take_versions(&mut script), [100, 1]);
+}
+
+#[test]
 fn no_offer_waits_over_a_second_for_the_others() {
     let mut script = storm();
     offer_clean(&mut script, 1..=10, "clean");
@@ -134,6 +149,33 @@ fn a_storm_does_not_wait_for_the_version_of_one_erasure_which_no_site_has_receiv
     erase(&mut script, 0);
     offer_clean(&mut script, 1..=SITES, "clean");
     assert_eq!(take_versions(&mut script), [100]);
+}
+
+#[test]
+fn a_new_leaders_first_version_does_not_end_a_round_whose_offers_are_still_to_come() {
+    let script = serving(3, SITES);
+    let mut hub = hub(2, 3, SITES, false);
+    hub.observe(0, &script.entries, 0);
+    (1..16).for_each(|heartbeat| hub.observe(0, &[], heartbeat));
+    let mut successor = Script::of(hub, &[]);
+    while !successor.hub.is_leading() {
+        successor.now += 50;
+        successor.write_all();
+    }
+    (1..=SITES).for_each(|site| successor.hello_with_lease(site));
+    erase(&mut successor, 0);
+    for site in 1..=SITES {
+        offer_parts(&mut successor, site, 0, &format!("first {site:800}"), &[]);
+    }
+    successor.said.clear();
+    successor.write_all();
+    last_version(&successor, 1);
+    let rounds = successor.said.iter().filter_map(|said| match said {
+        (1, ToSite::Round { log_index, .. }) => Some(*log_index),
+        _ => None,
+    });
+    let erased_at = successor.hub.state().erasures().last_erasure(SiteId(1));
+    assert_eq!(Vec::from_iter(rounds), [erased_at]);
 }
 
 #[test]
