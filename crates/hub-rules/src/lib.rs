@@ -55,6 +55,7 @@ mod shelf;
 mod slots;
 #[cfg(test)]
 mod small_histories;
+mod spare_keys;
 mod stay_transfer;
 mod trail_checking;
 mod turns;
@@ -78,6 +79,7 @@ use reprieves::Sightings;
 use settings::GRACE_MS;
 pub use settings::Settings;
 pub use shelf::Shelf;
+use spare_keys::SpareKeys;
 use tamsin_protocol::overview::Keepers;
 use tamsin_protocol::{
     CallId, Entry, Event, LogIndex, Millis, Precautions, Reply, RosterSnapshot, SiteId, ToHub,
@@ -128,6 +130,7 @@ pub struct Hub {
     /// Changes of heartbeat seen since the last [`Event::Lead`].
     heartbeats_seen: u32,
     links: BTreeMap<LinkId, VerifyingKey>,
+    spare_keys: SpareKeys,
     in_flight: Option<Write>,
     /// Whether the driver has yet to end a side touch, which may be one of an earlier term of office.
     has_side_touch: bool,
@@ -168,6 +171,7 @@ impl Hub {
             vouched_to: 0,
             heartbeats_seen: 0,
             links: BTreeMap::new(),
+            spare_keys: SpareKeys::default(),
             in_flight: None,
             has_side_touch: false,
             gathers_until: None,
@@ -420,6 +424,7 @@ impl Hub {
     /// A link has broken.
     pub fn disconnect(&mut self, link: LinkId) {
         self.links.remove(&link);
+        self.spare_keys.take(link);
         if let Role::Leading(leader) = &mut self.role {
             leader.forget(link);
         }
@@ -427,7 +432,17 @@ impl Hub {
 
     /// An authentic message has arrived.
     pub fn receive(&mut self, now: Millis, link: LinkId, message: ToHub) {
-        if let (Role::Leading(leader), Some(key)) = (&mut self.role, self.links.get(&link)) {
+        let Some(key) = self.links.get(&link) else {
+            return;
+        };
+        if let ToHub::SpareKeys(keyring) = message {
+            self.spare_keys.keep(&self.state, link, keyring);
+        } else if let Role::Leading(leader) = &mut self.role {
+            if matches!(message, ToHub::Offer { .. })
+                && let Some(keyring) = self.spare_keys.take(link)
+            {
+                leader.fall_back_on_keys(link, keyring);
+            }
             leader.receive(&self.state, &mut self.outputs, now, link, key, message);
         }
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use tamsin_protocol::sealing::{Cover, CoverChange, Keyring, KeyringTree, SealedContribution};
 use tamsin_protocol::{
-    Budget, Digest, Layout, LogIndex, Manifest, MemberReport, Millis, Presence, ShardHead,
+    Budget, Digest, Held, Layout, LogIndex, Manifest, MemberReport, Millis, Presence, ShardHead,
     ShelvedCover, SiteId, Slot, SlotUpdate, VersionUpdate, encoded_bytes, version_name,
 };
 
@@ -195,7 +195,7 @@ pub(super) struct Outline {
 #[derive(Clone)]
 pub(super) enum Basis {
     /// Its session has brought no version yet. It has the covers and keys with these fingerprints.
-    Held(Arc<BTreeSet<Digest>>),
+    Held(Arc<BTreeSet<Held>>),
     Sent(Arc<Outline>),
 }
 
@@ -387,14 +387,15 @@ impl Relay {
                 continue;
             };
             let fingerprint = sealed.outline.fingerprint;
-            if held.contains(&fingerprint)
+            if held.contains(&fingerprint.into())
                 || cover_before.is_some_and(|known| known.fingerprint == fingerprint)
             {
                 slots.extend((!has_presence).then_some(SlotUpdate::Kept(presence)));
                 continue;
             }
             let keyring = sealed.outline.keyring;
-            if !held.contains(&keyring) && cover_before.is_none_or(|known| known.keyring != keyring)
+            if !held.contains(&keyring.into())
+                && cover_before.is_none_or(|known| known.keyring != keyring)
             {
                 keyrings.push((*site, Arc::clone(&sealed.keyring)));
             }

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use tamsin_protocol::{Digest, LogIndex, Millis, SiteId};
+use tamsin_protocol::{Digest, Held, LogIndex, Millis, SiteId};
 
 use super::relay::{Basis, Relay, Update};
 
@@ -34,7 +34,7 @@ pub(super) struct SentVersions {
 }
 
 impl SentVersions {
-    pub(super) fn note_held(&mut self, fingerprints: Vec<Digest>) {
+    pub(super) fn note_held(&mut self, fingerprints: Vec<Held>) {
         if let Basis::Held(held) = &mut self.last {
             *held = Arc::new(fingerprints.into_iter().collect());
         }

@@ -13,7 +13,7 @@ use crate::trail::{Deposit, TrailMark};
 use crate::trail_check::{TrailLine, TrailStanding};
 use crate::{
     Admitted, Answer, Application, Attestation, Bookmark, Commitment, ConfigChange, Denial, Digest,
-    Endorsement, ErasureOrder, Fetch, Incarnation, LinkChange, LinkRefusal, Linked, LogIndex,
+    Endorsement, ErasureOrder, Fetch, Held, Incarnation, LinkChange, LinkRefusal, Linked, LogIndex,
     MemberReport, Millis, OmittedBuckets, Page, Piece, Provenance, Pseudonym, Query, Quota,
     Receipt, Reprieve, RosterSignature, RosterStatus, RosterSummary, Seal, SealedCopies,
     ShelvedCover, SignedConfiguration, SignedHead, SiteId, StatusList, StaysDigest, Unexplained,
@@ -76,7 +76,7 @@ pub enum ToHub {
     Ended(Vec<u64>),
     /// Right behind the hello, the fingerprints of the covers and of the keys that the site has from
     /// earlier sessions. The hub need not send those.
-    Holds(Vec<Digest>),
+    Holds(Vec<Held>),
     /// The version at this log index has arrived, so the link has room for another.
     Received(LogIndex),
     /// Asks for other hospitals' members.
@@ -112,6 +112,9 @@ pub enum ToHub {
     },
     /// Answers a brief lease: the site's process has been running lately, so any silences were its line's.
     Unpaused,
+    /// To a hub that does not lead. Should it come to lead, these are the [`Self::Keys`] of this link's session,
+    /// until others follow. Otherwise all sites would send theirs just when the new leader is busiest.
+    SpareKeys(Arc<Keyring>),
 }
 
 impl ToHub {
@@ -146,7 +149,7 @@ impl ToHub {
             Self::Unexplained(_) | Self::ExpectsStays(_) | Self::MemberReport(_) => true,
             Self::Trail(_) | Self::GiveUp(_) | Self::RoomForPages(..) => true,
             Self::Shelve { .. } | Self::Collect(_) | Self::Missed { .. } => true,
-            Self::Unpaused => true,
+            Self::Unpaused | Self::SpareKeys(_) => true,
             Self::Holds(_) | Self::Received(_) | Self::Fetch(_) | Self::Pieces(_) => true,
             Self::Ping | Self::Ask { .. } | Self::Renew { .. } | Self::Keys(_) | Self::Call(..) => {
                 true

@@ -41,6 +41,17 @@ pub enum SlotUpdate {
     Listed(Presence, Digest),
 }
 
+/// Half the fingerprint of a cover or of a keyring that a site [has](crate::ToHub::Holds). Every site names
+/// two for each hospital to a new leader. A false match could only make the site refuse a version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Held([u8; 16]);
+
+impl From<Digest> for Held {
+    fn from(Digest(fingerprint): Digest) -> Self {
+        Self(std::array::from_fn(|index| fingerprint[index]))
+    }
+}
+
 impl Provenance {
     /// Whether the ledger with this head has `version`, at its log index.
     pub fn shows(&self, version: &VersionUpdate, head: Head) -> bool {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use ed25519_dalek::VerifyingKey;
-use tamsin_protocol::sealing::Sealer;
+use tamsin_protocol::sealing::{Keyring, Sealer};
 use tamsin_protocol::{Contribution, Digest, Fetch, LogIndex, Parcels, Piece, SiteId, ToHub};
 
 use super::interface::Settings;
@@ -27,15 +27,20 @@ struct Offered {
 #[derive(Default)]
 pub(super) struct Exchange {
     sealer: Option<Sealer>,
-    /// Whether the hub of this session has the sealer's keyring.
-    keyring_sent: bool,
+    /// The keyring that the leading hub has.
+    at_leader: Option<Arc<Keyring>>,
     /// The offers that a version may yet include, oldest first.
     offered: VecDeque<Offered>,
 }
 
 impl Exchange {
-    pub(super) fn begin_session(&mut self) {
-        self.keyring_sent = false;
+    /// A hub has greeted, which has this keyring already, if any.
+    pub(super) fn note_leader(&mut self, keyring: Option<Arc<Keyring>>) {
+        self.at_leader = keyring;
+    }
+
+    pub(super) fn keyring(&self) -> Option<Arc<Keyring>> {
+        self.sealer.as_ref().map(Sealer::keyring)
     }
 
     /// The messages that offer `contribution`, to be read by `others` and nobody else.
@@ -46,12 +51,11 @@ impl Exchange {
         (applied, taken_in): (LogIndex, LogIndex),
         contribution: Arc<Contribution>,
     ) -> impl Iterator<Item = ToHub> + use<> {
-        if self.sealer.take_if(|it| !it.is_for(&others)).is_some() {
-            self.keyring_sent = false;
-        }
+        self.sealer.take_if(|it| !it.is_for(&others));
         let sealer =
             (self.sealer).get_or_insert_with(|| Sealer::new(settings.credentials(), others));
-        let is_new = !std::mem::replace(&mut self.keyring_sent, true);
+        let before = self.at_leader.replace(sealer.keyring());
+        let is_new = before.is_none_or(|it| !Arc::ptr_eq(&it, &sealer.keyring()));
         let keys = is_new.then(|| ToHub::Keys(sealer.keyring()));
         let (sealed, parcels) = sealer.seal(settings.credentials(), &contribution);
         let offer = ToHub::Offer {
@@ -138,6 +142,23 @@ mod tests {
         let mut contribution = Contribution::new(&SECRET, spec, 1, Vec::new(), Vec::new(), parts);
         contribution.base_parts = shared.len().min(1);
         Arc::new(contribution)
+    }
+
+    #[test]
+    fn a_leader_is_sent_the_keyring_unless_it_has_just_that_one() {
+        let (mut exchange, settings) = (Exchange::default(), settings());
+        let newcomer = (SiteId(2), SigningKey::from_bytes(&[2; 32]).verifying_key());
+        let sends_keys = |exchange: &mut Exchange, others| {
+            let mut messages = exchange.offer(&settings, others, (0, 0), contribution(&["any"]));
+            messages.any(|message| matches!(message, ToHub::Keys(_)))
+        };
+        assert!(sends_keys(&mut exchange, BTreeMap::new()));
+        exchange.note_leader(exchange.keyring());
+        assert!(!sends_keys(&mut exchange, BTreeMap::new()));
+        exchange.note_leader(exchange.keyring());
+        assert!(sends_keys(&mut exchange, [newcomer].into()));
+        exchange.note_leader(None);
+        assert!(sends_keys(&mut exchange, [newcomer].into()));
     }
 
     #[test]

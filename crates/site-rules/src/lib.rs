@@ -163,6 +163,7 @@ impl Site {
     /// A hub has said that it leads. The driver has closed the link to any hub that said
     /// so before.
     pub fn greeted(&mut self) {
+        self.core.exchange.note_leader(None);
         self.core.unenrolling.call = None;
         self.link = Link::Greeted;
         let core = &mut self.core;
@@ -225,7 +226,14 @@ impl Site {
         self.core.shelves.link(Source::Follower(hub));
     }
 
-    /// That link has broken, or the hub has greeted on it.
+    /// That hub has [greeted](Self::greeted) on that link.
+    pub fn greeted_by(&mut self, hub: u8) {
+        let keyring = self.core.shelves.unlink(Source::Follower(hub));
+        self.greeted();
+        self.core.exchange.note_leader(keyring);
+    }
+
+    /// That link has broken.
     pub fn unlinked(&mut self, hub: u8) {
         self.core.shelves.unlink(Source::Follower(hub));
     }

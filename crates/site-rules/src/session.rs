@@ -132,7 +132,6 @@ impl Session {
             roster_snapshot: None,
         };
         core.trouble = None;
-        core.exchange.begin_session();
         core.versions.begin_session();
         core.shelves.end_session();
         core.outputs.extend([
@@ -385,6 +384,7 @@ impl Session {
         self.end_overdue_reprieves(core, now);
         if core.caught_up {
             self.send_offer(core);
+            self.shelving.leave_keys(core);
         }
         if core.has_purged {
             self.send_attestations(core, now);

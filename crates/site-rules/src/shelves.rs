@@ -4,7 +4,9 @@
 //! carries more than a slow one, and only a few megabytes are under way on any, however many sites ask.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
+use tamsin_protocol::sealing::Keyring;
 use tamsin_protocol::{LogIndex, Millis, ShelvedCover, SiteId, ToHub, WantedCover, WantedCovers};
 
 use super::ahead::Ahead;
@@ -66,16 +68,31 @@ pub(super) struct Shelves {
     empty_at: BTreeMap<Source, Millis>,
     /// How long the last answer took that brought covers.
     took_ms: Option<Millis>,
+    /// The [keyring](ToHub::SpareKeys) that each was last sent on its present link.
+    keys: BTreeMap<Source, Arc<Keyring>>,
     pub(super) ahead: Option<Ahead>,
 }
 
 impl Shelves {
     pub(super) fn link(&mut self, source: Source) {
+        self.unlink(source);
         self.sources.insert(source, None);
     }
 
-    pub(super) fn unlink(&mut self, source: Source) {
+    /// Returns the keyring that the hub has been sent, if any.
+    pub(super) fn unlink(&mut self, source: Source) -> Option<Arc<Keyring>> {
         self.sources.remove(&source);
+        self.keys.remove(&source)
+    }
+
+    /// Sends `keyring` to the followers that lack it.
+    pub(super) fn leave_keys(&mut self, keyring: &Arc<Keyring>, outputs: &mut Vec<Output>) {
+        for &source in self.sources.keys().filter(|&&it| it != Source::Leader) {
+            let before = self.keys.insert(source, Arc::clone(keyring));
+            if before.is_none_or(|it| !Arc::ptr_eq(&it, keyring)) {
+                outputs.push(source.send(ToHub::SpareKeys(Arc::clone(keyring))));
+            }
+        }
     }
 
     /// The session with the leader has ended, if there was one.

@@ -56,6 +56,13 @@ impl Shelving {
         self.last.take_if(|_| !is_final);
     }
 
+    /// Leaves the site's keyring with the hubs that may come to lead.
+    pub(super) fn leave_keys(&self, core: &mut Core) {
+        if let Some(keyring) = core.exchange.keyring().filter(|_| self.is_on) {
+            core.shelves.leave_keys(&keyring, &mut core.outputs);
+        }
+    }
+
     /// The last offer may have seen a patient who is being erased.
     pub(super) fn forget_cover(&mut self) {
         self.last = None;

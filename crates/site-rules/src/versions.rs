@@ -12,8 +12,8 @@ use std::sync::Arc;
 use ed25519_dalek::VerifyingKey;
 use tamsin_protocol::sealing::{Covers, KeyCopy, Keyring, Members, Opener, Unopened};
 use tamsin_protocol::{
-    Digest, Fetch, Fetcher, LogIndex, MemberReport, Millis, Piece, Presence, SiteId, SlotUpdate,
-    Version, VersionUpdate,
+    Digest, Fetch, Fetcher, Held, LogIndex, MemberReport, Millis, Piece, Presence, SiteId,
+    SlotUpdate, Version, VersionUpdate,
 };
 
 use super::exchange::Exchange;
@@ -67,14 +67,14 @@ impl Versions {
     }
 
     /// See [`ToHub::Holds`](tamsin_protocol::ToHub::Holds).
-    pub(super) fn held(&self) -> Vec<Digest> {
+    pub(super) fn held(&self) -> Vec<Held> {
         let mut held = Vec::new();
         for (site, keyring) in self.opener.keyrings() {
             let cover = self.covers.get(&site);
             held.extend(cover.map(|cover| cover.fingerprint(site, keyring)));
             held.push(Keyring::fingerprint(site, keyring));
         }
-        held
+        held.into_iter().map(Held::from).collect()
     }
 
     /// Lets go of all that was learned from patients. The other hospitals' sender keys stay, because a

@@ -279,10 +279,10 @@ impl Driver {
                 self.rules.linked(hub);
             }
             Input::Greeted(link) => {
-                if let Some((hub, outbox)) = self.take_follower(link) {
+                if let Some((hub, outbox)) = self.followers.remove(&link) {
                     self.last_leader.store(hub, Ordering::Relaxed);
                     self.leader = Some((link, outbox));
-                    self.rules.greeted();
+                    self.rules.greeted_by(hub);
                 }
             }
             Input::Arriving(hub) => self.rules.covers_arriving(lease_clock::now(), hub),

@@ -312,8 +312,7 @@ impl SiteProcess {
                 .into_iter()
                 .for_each(|old| self.drop_link(env, old));
             self.greeted_by = Some(link);
-            self.site.unlinked(hub);
-            self.site.greeted();
+            self.site.greeted_by(hub);
         }
     }
 

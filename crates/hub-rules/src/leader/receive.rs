@@ -123,7 +123,7 @@ impl LeaderState {
                 session.renewing_at = Some(asked_at);
                 true
             }
-            ToHub::Apply(_) | ToHub::ExpectsStays(_) => false,
+            ToHub::Apply(_) | ToHub::ExpectsStays(_) | ToHub::SpareKeys(_) => false,
             ToHub::NothingRestored if !state.belongs(site) => true,
             ToHub::NothingRestored => {
                 self.keeping.continuity.clear(site);

@@ -1,10 +1,13 @@
 //! Sends each site the newest version, as soon as its link has room, and asks sites for their members.
 
+use std::sync::Arc;
+
+use tamsin_protocol::sealing::KeyringTree;
 use tamsin_protocol::{Millis, SiteId, ToSite, VersionUpdate};
 use tamsin_state::State;
 
 use super::LeaderState;
-use crate::output::Output;
+use crate::output::{LinkId, Output};
 use crate::settings::GRACE_MS;
 
 impl LeaderState {
@@ -109,6 +112,14 @@ impl LeaderState {
             provenance: Box::new(provenance),
         };
         self.tell(state, outputs, site, message);
+    }
+
+    /// The offers on `link` are under this `keyring`, unless its session has brought another.
+    pub(crate) fn fall_back_on_keys(&mut self, link: LinkId, keyring: Arc<KeyringTree>) {
+        let site = self.site_at(link);
+        if let Some(session) = site.and_then(|site| self.sessions.get_mut(&site)) {
+            session.keyring.get_or_insert(keyring);
+        }
     }
 
     /// Asks the sites that have made an offer in their session for the members that the leader lacks.

@@ -179,7 +179,7 @@ fn a_site_that_names_a_key_is_sent_a_new_cover_without_that_key() {
         script.hub.connect(link, key(BYSTANDER).verifying_key());
         script.hub.receive(script.now, link, ToHub::Hello(hello));
         let held = Keyring::fingerprint(SiteId(named_maker), keyring.root());
-        script.say(BYSTANDER, ToHub::Holds(vec![held]));
+        script.say(BYSTANDER, ToHub::Holds(vec![held.into()]));
 
         let has_heard = |is_wanted: fn(&ToSite) -> bool| {
             let mut said = script.said.iter();

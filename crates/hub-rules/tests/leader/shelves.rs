@@ -141,7 +141,10 @@ fn listed_on_return(script: &mut Script, sites: u16) -> usize {
     };
     script.hub.disconnect(1);
     script.hub.connect(1, key(1).verifying_key());
-    for message in [ToHub::Hello(hello), ToHub::Holds(held.collect())] {
+    for message in [
+        ToHub::Hello(hello),
+        ToHub::Holds(held.map(Held::from).collect()),
+    ] {
         script.hub.receive(script.now, 1, message);
     }
     script.said.clear();

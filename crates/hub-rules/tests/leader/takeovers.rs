@@ -52,3 +52,28 @@ fn the_holders_of_a_storm_are_all_welcomed_after_one_write() {
         });
     assert_eq!(Vec::from_iter(owed), [1_000; SITES as usize]);
 }
+
+#[test]
+fn an_offer_needs_no_keys_if_its_link_has_brought_spare_ones() {
+    for has_spare_keys in [true, false] {
+        let mut script = Script::founded(2);
+        let [ToHub::Keys(keyring), offer] = offer(&[1, 2], 0, "any", 1) else {
+            panic!("keys go first");
+        };
+        script.hub.disconnect(HOLDER.into());
+        script
+            .hub
+            .connect(HOLDER.into(), key(HOLDER).verifying_key());
+        if has_spare_keys {
+            script.say(HOLDER, ToHub::SpareKeys(keyring));
+        }
+        let hello = Hello {
+            recovering: false,
+            ..script.memory(HOLDER)
+        };
+        script.say(HOLDER, ToHub::Hello(hello));
+        script.say(HOLDER, offer);
+        let slot = script.hub.state().member(SiteId(HOLDER)).unwrap().slot;
+        assert_eq!(slot.contribution.is_some(), has_spare_keys);
+    }
+}
