@@ -23,6 +23,8 @@ So a storm was already under two rounds, and steady erasures filled the line wit
 
 An offer that no erasure waits for goes in portions of about 25 ms, on an eighth of the line. An attestation no longer hurries a newer offer into a version, unless the last offer lacked shards.
 
+The code now calls these rounds *turns*. A *round* is [a storm's](collecting-bases-ahead.md), which waits only for the last version as wide as its own.
+
 **A second cause.** A site signed only the newest head. One whose link was a version behind had always heard of a later watermark already, so it did not sign. It now signs the newest head whose watermark it has left.
 
 **What they gained.** The two changes were measured only together. No prediction was refused.

@@ -93,12 +93,10 @@ So we also built a program that lists the covers of every version, and ran it wi
 Zstandard makes a base of 795 bytes 712 to 744 among 40 real hospitals, and 534 to 547 among 400. Each cover has 200 bytes more, so that saves 5 to 26%, and a base's length would then tell the hubs something of its weights.
 Sending differences is no use, since the noise is drawn anew for each version. Coarser weights would change the bits of models that are in use. We built none of these.
 
-## What is left
+## What came after
 
-- The leader's line carries no share of a listed round. With a third of it, the round at 400 would take 0.43 s, but the leader would send 54 MB more.
-- The leader judges each version by itself, and its line by the last version. It should go by all that is under way.
-- The first version of a session encloses its covers, so a storm in which the leader dies gains nothing.
-- Members still come from the leader alone.
+The leader carried no share of a listed round, gave the list out in turns, and enclosed every base after a takeover. [Collecting ahead](collecting-bases-ahead.md) changed all three.
+Members still come from the leader alone.
 
 ## Wrong guesses
 
