@@ -47,7 +47,7 @@ use tamsin_protocol::{
     PairRemark, PatientLink, Position, Provenance, Pseudonym, Publication, Remark, SignedHead,
     SiteId, SlotChange, TrainingPlans, Vocabulary,
 };
-use tamsin_tables::{map_in_parts, tables};
+use tamsin_tables::{both, map_in_parts, tables};
 use tamsin_transparency::{Hash, Head, Tree, root_of};
 
 /// The fold of the ledger. A clone shares almost all of its memory.
@@ -91,6 +91,44 @@ impl State {
     /// Applies the next entry.
     pub fn apply(&mut self, entry: &Entry) {
         let log_index = self.last_index() + 1;
+        let requests = entry.events.iter().map(|event| match event {
+            Event::Erase { requests, .. } => requests.len(),
+            _ => 0,
+        });
+        let hash_facts = || {
+            let facts = entry.facts();
+            let leaves = map_in_parts(&facts, Fact::leaf);
+            let version = (facts.iter()).position(|fact| matches!(fact, Fact::Version { .. }));
+            (root_of(&leaves), leaves, version)
+        };
+        let ((facts, leaves, version), rosters) = both(requests.sum(), hash_facts, || {
+            self.take_steps(log_index, entry)
+        });
+        let header = Header {
+            log_index,
+            time_ms: entry.time_ms,
+            facts,
+            rosters: rosters.unwrap_or_else(|| self.rosters_root()),
+            epoch: self.epoch(),
+        };
+        self.log.append(header, rosters.is_none());
+        if let Some(place) = version {
+            let fact_tree = Tree::from_iter(leaves);
+            self.serving
+                .note_publication(header, fact_tree.branch(place as u64));
+        }
+        if entry
+            .events
+            .iter()
+            .any(|event| self.is_reconfigured_by(event))
+        {
+            self.federation.note_configured(self.head());
+        }
+    }
+
+    /// Applies the events of `entry`, and all that follows from them. Returns the root of all rosters, unless
+    /// that may have changed.
+    fn take_steps(&mut self, log_index: LogIndex, entry: &Entry) -> Option<Hash> {
         let now = Moment {
             log_index,
             time_ms: entry.time_ms,
@@ -145,28 +183,7 @@ impl State {
             self.persons.last_position(),
             entry.time_ms,
         );
-        let facts = entry.facts();
-        let leaves = map_in_parts(&facts, Fact::leaf);
-        let header = Header {
-            log_index,
-            time_ms: entry.time_ms,
-            facts: root_of(&leaves),
-            rosters: rosters.unwrap_or_else(|| self.rosters_root()),
-            epoch: self.epoch(),
-        };
-        self.log.append(header, rosters.is_none());
-        if let Some(place) = (facts.iter()).position(|fact| matches!(fact, Fact::Version { .. })) {
-            let fact_tree = Tree::from_iter(leaves);
-            self.serving
-                .note_publication(header, fact_tree.branch(place as u64));
-        }
-        if entry
-            .events
-            .iter()
-            .any(|event| self.is_reconfigured_by(event))
-        {
-            self.federation.note_configured(self.head());
-        }
+        rosters
     }
 
     fn apply_event(&mut self, now: Moment, event: &Event) {

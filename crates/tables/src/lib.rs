@@ -32,7 +32,9 @@ pub use encoding::{Key, Value};
 pub use list::List;
 pub use map::Map;
 pub use memory::{MemoryDatabase, MemoryShelf};
-pub use parts::{PART_ROWS, THREADS_MAX, filter_map_in_parts, in_parts, map_in_parts, on_threads};
+pub use parts::{
+    PART_ROWS, THREADS_MAX, both, filter_map_in_parts, in_parts, map_in_parts, on_threads,
+};
 pub use saving::{
     Batch, RawRow, Snapshot, Table, TableId, Tables, adopt, attach, freeze, take_ids, unsaved_rows,
     write,

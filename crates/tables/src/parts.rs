@@ -1,5 +1,6 @@
 //! Reading many rows on several threads. The results are those of one thread, in the same order.
 
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 
@@ -36,6 +37,30 @@ pub fn on_threads<J: Sync, T: Send>(
     });
     results.sort_unstable_by_key(|&(place, _)| place);
     results.into_iter().map(|(_, result)| result).collect()
+}
+
+/// The results of two pieces of work on so many `rows`, which run side by side unless those are few.
+pub fn both<A: Send, B>(
+    rows: usize,
+    one: impl FnOnce() -> A + Send,
+    other: impl FnOnce() -> B,
+) -> (A, B) {
+    // If the system refuses a thread, this one takes its work.
+    let one = Mutex::new(Some(one));
+    let take_one = || {
+        let work = one.lock().ok()?.take();
+        work.map(|work| work())
+    };
+    thread::scope(|scope| {
+        let start = || thread::Builder::new().spawn_scoped(scope, take_one).ok();
+        let helper = (rows >= 2 * PART_ROWS).then(start).flatten();
+        let other = other();
+        let one = match helper {
+            Some(helper) => (helper.join()).unwrap_or_else(|it| std::panic::resume_unwind(it)),
+            None => take_one(),
+        };
+        (one.expect("it is taken once"), other)
+    })
 }
 
 /// What `work` makes of each part of `rows`. All parts but the last are multiples of [`PART_ROWS`] long.
@@ -90,5 +115,8 @@ mod tests {
         let all_under_way = Barrier::new(THREADS_MAX);
         let waits = on_threads(&jobs, usize::MAX, |()| all_under_way.wait());
         assert_eq!(waits.len(), THREADS_MAX);
+        let id = || thread::current().id();
+        assert_eq!(both(PART_ROWS, id, id), (own, own));
+        assert_ne!(both(usize::MAX, id, id).0, own);
     }
 }

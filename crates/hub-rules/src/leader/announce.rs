@@ -116,10 +116,11 @@ impl LeaderState {
             }
             return;
         }
-        let (key, pending) = (self.receipt_key, state.erasures().pending_at(log_index));
-        let pending = pending.collect_vec();
-        let count = pending.iter().map(|(_, erased)| erased.len()).sum();
-        let news = on_threads(&pending, count, |(site, erased)| {
+        let (key, named) = (self.receipt_key, state.erasures().named_at(log_index));
+        let named = named.collect_vec();
+        let count = named.iter().map(|(_, count)| count).sum();
+        let news = on_threads(&named, count, |(site, _)| {
+            let erased = &state.erasures().pending_at(log_index, *site);
             let requests = erased.iter().map(|&each| state.subject_of(each));
             let receipts = requests.map(|it| key.issue(it, it.sender_key(membership)));
             let (companions, orders) = (state.companions_of(erased), state.orders_of(erased));

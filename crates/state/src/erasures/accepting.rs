@@ -3,6 +3,7 @@
 use std::iter::repeat_n;
 
 use tamsin_protocol::{Account, ErasureRequest, LogIndex, Origin, Pseudonym, SiteId};
+use tamsin_tables::both;
 
 use super::indexes::Before;
 use super::{Erasure, ErasureKey, Erasures};
@@ -18,10 +19,15 @@ impl Erasures {
     pub(crate) fn end_accepting(&mut self, log_index: LogIndex, count_before: usize) {
         let row = |index| (self.all.at(index).0, index as u32);
         let rows = Vec::from_iter((count_before..self.all.len()).map(row));
-        self.indexes.end_batch(rows);
         let new = Vec::from_iter(count_before..self.all.len());
-        self.note_askers(&new);
-        self.set_open(log_index, &new);
+        // The lists never ask for an index.
+        let mut indexes = std::mem::take(&mut self.indexes);
+        let list = || {
+            self.note_askers(&new);
+            self.set_open(log_index, &new);
+        };
+        both(new.len(), || indexes.end_batch(rows), list);
+        self.indexes = indexes;
     }
 
     pub(crate) fn accept(

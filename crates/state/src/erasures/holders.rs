@@ -54,12 +54,7 @@ impl Erasures {
     /// The same as [`Self::assign`], for the oldest `count` of them.
     pub(crate) fn assign_some(&mut self, log_index: LogIndex, count: usize) {
         let indexes = self.assigned..self.assigned + count.min(self.unassigned());
-        let mut holders = self.take_holders(indexes.clone());
-        holders.sort_by_key(|&(_, site)| site);
-        for own in holders.chunk_by(|one, next| one.1 == next.1) {
-            let owed = Vec::from_iter(own.iter().map(|&(index, _)| index));
-            self.add_pending(log_index, own[0].1, &owed);
-        }
+        self.take_holders(log_index, indexes.clone());
         for index in indexes.clone() {
             if !self.debts.awaits_fence(index) {
                 self.all.at_mut(index).1.cleared = log_index;
@@ -70,7 +65,7 @@ impl Erasures {
         self.complete_if_done(log_index, indexes);
     }
 
-    fn add_pending(&mut self, log_index: LogIndex, site: SiteId, indexes: &[usize]) {
+    pub(super) fn add_pending(&mut self, log_index: LogIndex, site: SiteId, indexes: &[usize]) {
         let pending = self.pending.entry(site).or_default();
         pending.last = log_index;
         let ids = indexes.iter().map(|&index| self.all.at(index).0);
@@ -303,22 +298,22 @@ impl Erasures {
         self.pending.get(&site).map_or(0, |pending| pending.last)
     }
 
-    /// For each site that the entry just applied at `log_index` named, the patients that it must
-    /// erase. There are none if the entry only changed whom the site sets aside.
-    pub fn pending_at(&self, log_index: LogIndex) -> impl Iterator<Item = (SiteId, Vec<Located>)> {
-        self.pending
-            .iter()
-            .filter(move |(_, pending)| pending.last == log_index)
-            .map(move |(&site, pending)| {
-                let newest = pending
-                    .uncleared
-                    .iter()
-                    .rev()
-                    .take_while(|(erased_at, _)| *erased_at == log_index);
-                (
-                    site,
-                    newest.map(|&(_, index)| self.located(index)).collect(),
-                )
-            })
+    /// Each site that the entry just applied at `log_index` named, and how many patients it must erase.
+    /// There are none if the entry only changed whom the site sets aside.
+    pub fn named_at(&self, log_index: LogIndex) -> impl Iterator<Item = (SiteId, usize)> {
+        let named = self.pending.iter().filter(move |it| it.1.last == log_index);
+        named.map(move |(&site, _)| (site, self.indexes_pending_at(log_index, site).count()))
+    }
+
+    /// Those patients of `site`.
+    pub fn pending_at(&self, log_index: LogIndex, site: SiteId) -> Vec<Located> {
+        let indexes = self.indexes_pending_at(log_index, site);
+        indexes.map(|index| self.located(index)).collect()
+    }
+
+    fn indexes_pending_at(&self, log_index: LogIndex, site: SiteId) -> impl Iterator<Item = usize> {
+        let pending = self.pending.get(&site).into_iter();
+        let newest = pending.flat_map(|pending| pending.uncleared.iter().rev());
+        newest.map_while(move |&(erased_at, index)| (erased_at == log_index).then_some(index))
     }
 }

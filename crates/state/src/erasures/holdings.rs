@@ -7,8 +7,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use tamsin_protocol::{Listing, Pseudonym, RosterStatus, Seal, SiteId, fingerprint};
-use tamsin_tables::in_parts;
+use tamsin_protocol::{Listing, LogIndex, Pseudonym, RosterStatus, Seal, SiteId, fingerprint};
+use tamsin_tables::{both, in_parts};
 
 use super::Erasures;
 use super::debts::{Debt, Retraining};
@@ -162,9 +162,8 @@ impl Erasures {
         }
     }
 
-    /// Turns the rows of the patients whose erasures are being assigned into debts. Returns each of those
-    /// with the index of its erasure, in order.
-    pub(super) fn take_holders(&mut self, indexes: Range<usize>) -> Vec<(usize, SiteId)> {
+    /// Turns the rows of the patients whose erasures are being assigned into debts, and tells their sites' lists.
+    pub(super) fn take_holders(&mut self, log_index: LogIndex, indexes: Range<usize>) {
         // In the order of the table, each search finds the path of the last in the processor's cache.
         let mut patients = Vec::from_iter(indexes.clone().map(|it| (self.all.at(it).0, it)));
         patients.sort_unstable();
@@ -191,10 +190,21 @@ impl Erasures {
         }
         let has_row = |&&(_, index): &&(Pseudonym, usize)| !rows[index - indexes.start].is_empty();
         let held = patients.iter().filter(has_row);
-        (self.holders).remove_all(held.map(|&(pseudonym, _)| pseudonym).collect());
+        let held = held.map(|&(pseudonym, _)| pseudonym).collect();
+        // Adding the debts never asks for a patient's row.
+        let mut holders = std::mem::take(&mut self.holders);
+        let add_debts = || self.add_debts(log_index, indexes.zip(rows));
+        both(patients.len(), || holders.remove_all(held), add_debts);
+        self.holders = holders;
+    }
 
-        let mut holders = Vec::with_capacity(parts.iter().map(Vec::len).sum());
-        for (index, row) in indexes.zip(rows) {
+    fn add_debts<'a>(
+        &mut self,
+        log_index: LogIndex,
+        rows: impl Iterator<Item = (usize, &'a [(usize, Debt)])>,
+    ) {
+        let mut holders = Vec::new();
+        for (index, row) in rows {
             let row = row.iter().map(|&(_, debt)| debt);
             match self.all.at(index).0.is_stay() {
                 true => {
@@ -205,7 +215,11 @@ impl Erasures {
             }
             holders.extend(self.debts.of(index).map(|debt| (index, debt.site)));
         }
-        holders
+        holders.sort_by_key(|&(_, site)| site);
+        for own in holders.chunk_by(|one, next| one.1 == next.1) {
+            let owed = Vec::from_iter(own.iter().map(|&(index, _)| index));
+            self.add_pending(log_index, own[0].1, &owed);
+        }
     }
 
     /// Only its own hospital owes the erasure of a stay, whoever may have `enrolled` that id.
