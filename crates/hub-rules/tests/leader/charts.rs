@@ -532,10 +532,12 @@ fn a_list_erases_what_the_previews_of_its_ids_showed_in_either_order() {
     let lost_number = [(10, 90, &[1][..]), (20, 50, &[1]), (10, 90, &[])];
     let contested = [(10, 50, &[1][..]), (11, 90, &[1])];
     let chain = [(10, 50, &[1][..]), (20, 50, &[1, 2]), (11, 50, &[2])];
+    let wider_chain = [(10, 50, &[1][..]), (20, 50, &[1, 2]), (30, 50, &[2])];
     let cases = [
         (&lost_number[..], [10, 1]),
         (&contested, [10, 11]),
         (&chain, [10, 20]),
+        (&wider_chain, [10, 20]),
     ];
     for (charts, [one, other]) in cases {
         let orders = [[one, other].map(id), [other, one].map(id)];
