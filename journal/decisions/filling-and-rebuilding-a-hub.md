@@ -49,7 +49,7 @@ In the replay of 10M this cut the merging from 48 s to 16 s of one thread, and r
 
 ## How long does an erasure wait behind a load?
 
-An entry was bounded by its 2 MB, which is 130,000 enrolments and several seconds of the leader. An erasure needs three entries. Now an entry takes no more loads or links once it has the work of 24,000 enrolments (`hub-rules/src/leader/bulk.rs`).
+An entry was bounded by its 2 MB, which is 130,000 enrolments and several seconds of the leader. An erasure needs three entries. Now an entry takes no more loads or links once it has the work of 24,000 enrolments (since replaced by [budgets of work](the-leaders-turns-and-budgets.md)).
 Other calls still go in, and a hospital that was passed over goes first in the next entry. A hospital's calls keep their order, so those that have an erasure behind them are not held back. One call is never divided, so a call of 50,000 still takes an entry to itself.
 
 ## Options that we did not build
