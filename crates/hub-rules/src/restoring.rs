@@ -7,6 +7,8 @@ use tamsin_protocol::{
     Account, Completion, CompletionDetail, Event, Pseudonym, Receipt, SealedCopies, Senders,
     SiteId, Subject,
 };
+use tamsin_state::State;
+use tamsin_tables::filter_map_in_parts;
 
 use super::entry_builder::{EntryBuilder, Outcome};
 
@@ -82,7 +84,7 @@ impl EntryBuilder<'_> {
         if !removed.is_empty() {
             self.events.push(Event::RemovalsKept(removed));
         }
-        held.retain(|&pseudonym| !state.was_surely_held(pseudonym));
+        let held = those(&held, |&pseudonym| !state.was_surely_held(pseudonym));
         if !held.is_empty() {
             self.events.push(Event::WereHeld(held));
         }
@@ -92,7 +94,7 @@ impl EntryBuilder<'_> {
         self.events.extend(ended.into_iter().map(Event::RowsEnded));
         let latest = self.restore_accounts(site, &accounts)?;
         self.question_late_carriers(&links);
-        completions.retain(|completion| self.lacks_completion(&latest, completion));
+        let completions = those(&completions, |it| lacks_completion(state, &latest, it));
         if !completions.is_empty() {
             self.events.push(Event::WereComplete(completions));
         }
@@ -103,7 +105,7 @@ impl EntryBuilder<'_> {
                 .is_some_and(|account| account.ending.is_some()),
             _ => false,
         };
-        details.retain(|&detail| !is_superseded(detail) && state.lacks_detail(detail));
+        let details = those(&details, |&it| !is_superseded(it) && state.lacks_detail(it));
         if !details.is_empty() {
             self.events.push(Event::CompletionDetails(details));
         }
@@ -124,31 +126,37 @@ impl EntryBuilder<'_> {
         }
         let requests = accounts.iter().map(|each| (each.request, each.origin));
         self.restore_requests(site, requests.collect())?;
+        let (state, erasing) = (self.state, &self.erasing);
         let is_news = |account: &Account| {
             let pseudonym = account.request.pseudonym;
-            let written = || self.state.erasures().request_for(pseudonym);
-            let known = self.erasing.get(&pseudonym).copied().or_else(written);
-            let is_rival = known.is_some_and(|known| !known.is_same_as(account.request));
-            (!account.is_bare() || is_rival) && self.state.yields_to(account)
+            let written = || state.erasures().request_for(pseudonym);
+            let known = || erasing.get(&pseudonym).copied().or_else(written);
+            let is_rival = || known().is_some_and(|known| !known.is_same_as(account.request));
+            (!account.is_bare() || is_rival()) && state.yields_to(account)
         };
-        let accounts = Vec::from_iter(latest.values().copied().filter(is_news));
+        let accounts = those(&Vec::from_iter(latest.values().copied()), is_news);
         if !accounts.is_empty() {
             self.events.push(Event::Accounts { site, accounts });
         }
         Ok(latest)
     }
+}
 
-    /// Whether `completion` names a holder of the completion that stands, and is news.
-    fn lacks_completion(&self, latest: &Latest, completion: &Completion) -> bool {
-        let (state, pseudonym) = (self.state, completion.pseudonym);
-        let times = Some(completion.times);
-        match latest.get(&pseudonym).filter(|each| !each.is_bare()) {
-            Some(account) if state.yields_to(account) => {
-                account.ending.map(|(times, _)| times) == times
-            }
-            Some(_) if state.earlier_completion(pseudonym) != times => false,
-            // Earlier releases gave no accounts.
-            _ => state.lacks_completion(completion),
+/// The `rows` that are `wanted`, in order. Each takes several searches, so many are judged side by side.
+fn those<T: Copy + Send + Sync>(rows: &[T], is_wanted: impl Fn(&T) -> bool + Sync) -> Vec<T> {
+    filter_map_in_parts(rows, |row| is_wanted(row).then_some(*row))
+}
+
+/// Whether `completion` names a holder of the completion that stands, and is news.
+fn lacks_completion(state: &State, latest: &Latest, completion: &Completion) -> bool {
+    let pseudonym = completion.pseudonym;
+    let times = Some(completion.times);
+    match latest.get(&pseudonym).filter(|each| !each.is_bare()) {
+        Some(account) if state.yields_to(account) => {
+            account.ending.map(|(times, _)| times) == times
         }
+        Some(_) if state.earlier_completion(pseudonym) != times => false,
+        // Earlier releases gave no accounts.
+        _ => state.lacks_completion(completion),
     }
 }
