@@ -21,6 +21,7 @@ The rest is linear, but gets several times dearer once a table outgrows the 131,
 
 - The senders are sorted once for each call. A batch of copies proves itself, so its receipts no longer get a tag only to have that checked.
 - The searches for one erasure's rows end with its rows. Those rows are read side by side, before a call is judged, before erasures are assigned, and before they complete.
+- What a call brings back is judged on eight threads.
 - The new era [restates the erasures in batches](../bugs/new_leader_refuses_requests_while_it_copies_open_erasures.md), behind new requests, and leaves out those that have completed meanwhile.
 - A ledger that was restored from a backup added an erasure to the keepers' history for each thing that came back of it. It now adds it once.
 - A site gives back one batch, or 128 kB of them, in a call. It used to give a whole page, which could have 60,000 erasures. Copies that another keeper has given already use none of the step's budget.
@@ -29,6 +30,9 @@ The rest is linear, but gets several times dearer once a table outgrows the 131,
 - A request that runs out of time while leases are being granted is told that the leader or the link was too busy.
 
 ## What it gains
+
+With all but the judging on eight threads, the same run took the hub 21 core-seconds until predictions returned, against 23, and 31 until it was idle, against 43. Each is one run, and the later was on a far busier machine.
+**That is much less than we had hoped.** At this size most rows are still in memory, so the time goes to searches that miss the processor's cache, and judging them was 22% of it. The scans and the senders should count for more at the full size.
 
 `scripts/where-time-goes/lost_ledger.py` times a lost ledger on real processes, and checks every list afterwards. The changes have not been timed at 400 hospitals and a million erasures, so the aim is not shown to be met.
 
