@@ -11,7 +11,6 @@ These are among the [known issues](../../README.md#known-issues) and the [limits
 - [A site that wrote on another machine says that it stored nothing](site_that_wrote_on_another_machine_says_not_found.md)
 - [A successor drops the right copy of a stay](successor_drops_the_right_copy_of_a_stay.md)
 - [A hub that is cut off keeps leasing after it was restored elsewhere](cut_off_hub_keeps_leasing_after_its_restore_elsewhere.md)
-- [Lists from several hospitals stop all requests](lists_from_several_hospitals_stop_all_requests.md)
 - [A patient with very many stays kills a small site](patient_with_very_many_stays_kills_a_small_site.md)
 - [Erased stays of one patient hold up every start](erased_stays_of_one_patient_hold_up_every_start.md)
 - [A restored, removed hospital never rejoins a recovered ledger](restored_removed_hospital_never_rejoins.md)
@@ -112,6 +111,7 @@ These are among the [known issues](../../README.md#known-issues) and the [limits
 - [A stay that a later full export lacked was stored](later_full_export_that_lacks_a_whole_stay_passes.md)
 - [A list of widely linked patients stops every hospital](list_of_widely_linked_patients_stops_every_hospital.md)
 - [A list that erased 40 patients said that it erases nobody](list_that_erases_says_it_matches_nobody.md)
+- [Lists from several hospitals stop all requests](lists_from_several_hospitals_stop_all_requests.md)
 - [A download that failed before its last page passed for whole](log_of_a_download_that_lacks_a_page_passes.md)
 - [A long list got 202 before its line had a second copy](long_list_gets_202_before_its_line_has_a_second_copy.md)
 - [A site that had lost its disk answered without its members](lost_disk_answers_without_its_members.md)
