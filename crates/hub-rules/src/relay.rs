@@ -373,7 +373,7 @@ impl Relay {
             Basis::Held(held) => (&Outline::default(), &**held),
             Basis::Sent(before) => (&**before, &BTreeSet::new()),
         };
-        let mut listed_bytes = 0;
+        let (mut listed, mut listed_bytes) = (Vec::new(), 0);
         let is_gone = |site: &SiteId| !self.outline.slots.contains_key(site);
         let gone = before.slots.keys().copied().filter(is_gone);
         let (mut slots, mut keyrings) = (Vec::from_iter(gone.map(SlotUpdate::Gone)), Vec::new());
@@ -403,7 +403,8 @@ impl Relay {
             slots.push(match sealed.shelved {
                 Some((digest, bytes)) if is_listed(sealed, known_parts) => {
                     listed_bytes += bytes;
-                    SlotUpdate::Listed(presence, digest)
+                    listed.push(digest);
+                    SlotUpdate::Listed(presence, digest.into())
                 }
                 _ => SlotUpdate::Changed(presence, sealed.change_from(known_parts)),
             });
@@ -413,6 +414,7 @@ impl Relay {
             name: self.name,
             spec: self.spec,
             behind: None,
+            listed: ShelvedCover::digest_of_all(&listed),
             slots: slots.into(),
         };
         let changed_report = |&site: &SiteId| {

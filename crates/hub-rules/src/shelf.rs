@@ -2,12 +2,14 @@
 //!
 //! The shelf is no part of [`Hub`](crate::Hub), so it can answer while the hub applies a storm's entry. It
 //! needs no trust either way: a site takes only the covers whose digests the leader has
-//! [listed](crate::listing), and nobody can ask for a cover without its digest, unless its maker has marked it
+//! [listed](crate::listing), and nobody can ask for a cover without its tag, unless its maker has marked it
 //! for a [round](crate::round). The maker has heard of every removal before that round, so only members can open it.
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tamsin_protocol::{Digest, LogIndex, Millis, ShelvedCover, SiteId, ToHub, ToSite, WantedCover};
+use tamsin_protocol::{
+    CoverTag, LogIndex, Millis, ShelvedCover, SiteId, ToHub, ToSite, WantedCover,
+};
 use tamsin_state::State;
 
 /// A version has one of a site's last few offers.
@@ -16,7 +18,7 @@ const COVERS_A_SITE_MAX: usize = 8;
 pub(super) const KEPT_MS: Millis = 10_000;
 
 struct Shelved {
-    digest: Digest,
+    tag: CoverTag,
     bytes: usize,
     cover: ShelvedCover,
     /// See [`ToHub::Offer`].
@@ -28,7 +30,7 @@ struct Shelved {
 impl Shelved {
     fn is(&self, wanted: WantedCover) -> bool {
         match wanted {
-            WantedCover::Listed(digest) => self.digest == digest,
+            WantedCover::Listed(tag) => self.tag == tag,
             WantedCover::OfRound(round) => self.round >= Some(round),
         }
     }
@@ -62,7 +64,7 @@ impl Shelf {
                     covers.pop_front();
                 }
                 covers.push_back(Shelved {
-                    digest: cover.digest(),
+                    tag: cover.digest().into(),
                     bytes: cover.bytes(),
                     cover,
                     applied,

@@ -96,7 +96,7 @@ pub enum ToHub {
     /// The site's [standing](Hello::trail) has changed.
     Trail(TrailStanding),
     /// To each hub, the cover of an [`Self::Offer`], for other sites to collect. They need not know its
-    /// digest if it is marked for a [round](ToSite::Round).
+    /// tag if it is marked for a [round](ToSite::Round).
     Shelve {
         applied: LogIndex,
         round: Option<LogIndex>,

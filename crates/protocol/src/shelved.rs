@@ -18,11 +18,22 @@ const PARTS_MAX: usize = BYTES_MAX / 100;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ShelvedCover(Arc<CoverChange>);
 
+/// The start of a cover's [digest](ShelvedCover::digest), by which a site finds it. Only
+/// [one digest over all](crate::VersionUpdate::listed) shows that the site has found the right ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CoverTag([u8; 8]);
+
+impl From<Digest> for CoverTag {
+    fn from(Digest(digest): Digest) -> Self {
+        Self(std::array::from_fn(|index| digest[index]))
+    }
+}
+
 /// Which of a hospital's covers a site asks for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WantedCover {
-    /// The one with this [digest](ShelvedCover::digest).
-    Listed(Digest),
+    /// The one with this tag.
+    Listed(CoverTag),
     /// The one that its maker has marked for this [round](crate::ToSite::Round), or for a later one.
     OfRound(LogIndex),
 }
@@ -56,9 +67,15 @@ impl ShelvedCover {
         encoded_bytes(self)
     }
 
-    /// What a version [lists](crate::SlotUpdate::Listed) in its place.
+    /// Stands for all of it.
     pub fn digest(&self) -> Digest {
         Digest::of("tamsin shelved cover 1", &[&encode(self)])
+    }
+
+    /// Stands for the covers with these digests, in this order, unless there are none.
+    pub fn digest_of_all(digests: &[Digest]) -> Option<Digest> {
+        let bytes = Vec::from_iter(digests.iter().flat_map(|digest| digest.0));
+        (!digests.is_empty()).then(|| Digest::of("tamsin listed covers 1", &[&bytes]))
     }
 
     /// What the version would have enclosed.

@@ -8,7 +8,7 @@ use tamsin_transparency::{Head, verify_inclusion};
 #[cfg(doc)]
 use crate::Version;
 use crate::sealing::CoverChange;
-use crate::{Digest, Fact, LogIndex, Presence, Provenance, SiteId};
+use crate::{CoverTag, Digest, Fact, LogIndex, Presence, Provenance, SiteId};
 
 /// A version as it travels: how it differs from the last one that the site was sent in its session.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -22,6 +22,8 @@ pub struct VersionUpdate {
     /// If it was sent before the site had answered a version that lists covers, the log index of that one.
     /// It then encloses all its covers, and is void if the site gives that one up.
     pub behind: Option<LogIndex>,
+    /// [Stands for](crate::ShelvedCover::digest_of_all) the covers that it only lists.
+    pub listed: Option<Digest>,
     /// The slots that have changed. The first update of a session has them all.
     pub slots: Arc<[SlotUpdate]>,
 }
@@ -37,8 +39,8 @@ pub enum SlotUpdate {
     Kept(Presence),
     /// The contribution has this cover.
     Changed(Presence, CoverChange),
-    /// The contribution has the [shelved cover](crate::ShelvedCover) with this digest.
-    Listed(Presence, Digest),
+    /// The contribution has the [shelved cover](crate::ShelvedCover) with this tag.
+    Listed(Presence, CoverTag),
 }
 
 /// Half the fingerprint of a cover or of a keyring that a site [has](crate::ToHub::Holds). Every site names

@@ -82,8 +82,7 @@ impl Ahead {
         self.covers.values().map(|&(digest, _)| digest)
     }
 
-    pub(super) fn find(&self, maker: SiteId, digest: Digest) -> Option<ShelvedCover> {
-        let (_, cover) = self.covers.get(&maker).filter(|(it, _)| *it == digest)?;
-        Some(cover.clone())
+    pub(super) fn cover_of(&self, maker: SiteId) -> Option<&(Digest, ShelvedCover)> {
+        self.covers.get(&maker)
     }
 }

@@ -7,7 +7,8 @@
 use std::collections::BTreeMap;
 
 use tamsin_protocol::{
-    Digest, LogIndex, Millis, ShelvedCover, SlotUpdate, VersionUpdate, WantedCover,
+    Digest, LogIndex, Millis, Presence, ShelvedCover, SiteId, SlotUpdate, VersionUpdate,
+    WantedCover,
 };
 
 use super::ahead::Ahead;
@@ -40,7 +41,7 @@ pub(super) enum Collected {
 pub(super) struct Collecting {
     awaited: Option<Awaited>,
     /// The covers that have come of those that the last version listed, until a version is whole.
-    collected: BTreeMap<Digest, ShelvedCover>,
+    collected: BTreeMap<SiteId, (Digest, ShelvedCover)>,
     /// The log index of the last version that was given up.
     missed: Option<LogIndex>,
 }
@@ -74,18 +75,15 @@ impl Collecting {
 
     /// Begins to want the covers that `version` lists, unless they are at hand.
     fn begin(&mut self, now: Millis, version: VersionUpdate, ahead: Option<&Ahead>) {
-        let (mut before, mut wants) = (std::mem::take(&mut self.collected), Wants::new());
+        let (before, mut wants) = (std::mem::take(&mut self.collected), Wants::new());
         for slot in version.slots.iter() {
-            let SlotUpdate::Listed(presence, digest) = *slot else {
+            let SlotUpdate::Listed(Presence { site: maker, .. }, tag) = *slot else {
                 continue;
             };
-            if let Some(cover) = before
-                .remove(&digest)
-                .or_else(|| ahead?.find(presence.site, digest))
-            {
-                self.collected.insert(digest, cover);
-            } else {
-                wants.insert(presence.site, Want::new(WantedCover::Listed(digest)));
+            let at_hand = [before.get(&maker), ahead.and_then(|it| it.cover_of(maker))];
+            match (at_hand.into_iter().flatten()).find(|&&(digest, _)| tag == digest.into()) {
+                Some(found) => _ = self.collected.insert(maker, found.clone()),
+                None => _ = wants.insert(maker, Want::new(WantedCover::Listed(tag))),
             }
         }
         self.awaited = Some(Awaited {
@@ -103,10 +101,10 @@ impl Collecting {
         for (maker, digest, cover) in delivery.covers {
             if wants
                 .get(&maker)
-                .is_some_and(|want| want.which == WantedCover::Listed(digest))
+                .is_some_and(|want| want.which == WantedCover::Listed(digest.into()))
             {
                 wants.remove(&maker);
-                self.collected.insert(digest, cover);
+                self.collected.insert(maker, (digest, cover));
             }
         }
         for (maker, which) in delivery.wanted.into_iter().filter(|_| delivery.is_final) {
@@ -132,18 +130,19 @@ impl Collecting {
         let Awaited {
             mut version,
             behind,
+            wants,
             ..
         } = self.awaited.take()?;
-        let lacks = |slot: &SlotUpdate| matches!(slot, SlotUpdate::Listed(_, digest) if !self.collected.contains_key(digest));
-        if version.slots.iter().any(lacks) {
-            let digests = self.collected.keys().copied().collect();
+        // A tag is too short to prove anything, and a site blames the leader for a wrong cover.
+        let digests = Vec::from_iter(self.collected.values().map(|&(digest, _)| digest));
+        if !wants.is_empty() || ShelvedCover::digest_of_all(&digests) != version.listed {
             self.missed = Some(version.log_index);
             return Some(Collected::Missed(version.log_index, digests));
         }
         let covers = std::mem::take(&mut self.collected);
         let enclose = |slot: &SlotUpdate| match slot {
-            SlotUpdate::Listed(presence, digest) => {
-                SlotUpdate::Changed(*presence, covers[digest].to_change())
+            SlotUpdate::Listed(presence, _) => {
+                SlotUpdate::Changed(*presence, covers[&presence.site].1.to_change())
             }
             other => other.clone(),
         };

@@ -225,7 +225,7 @@ impl Shelves {
         for (maker, cover) in answer.into_iter().take(wanted.len()) {
             let digest = cover.digest();
             let is_wanted = |&which: &WantedCover| match which {
-                WantedCover::Listed(listed) => listed == digest,
+                WantedCover::Listed(listed) => listed == digest.into(),
                 WantedCover::OfRound(_) => cover.fits(),
             };
             if wanted.get(&maker).is_some_and(is_wanted) {

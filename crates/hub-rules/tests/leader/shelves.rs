@@ -57,12 +57,12 @@ pub fn last_version(script: &Script, site: u16) -> VersionUpdate {
     version.expect("the site was sent a version")
 }
 
-pub fn listed(version: &VersionUpdate) -> Vec<Digest> {
-    let digests = version.slots.iter().filter_map(|slot| match slot {
-        SlotUpdate::Listed(_, digest) => Some(*digest),
+pub fn listed(version: &VersionUpdate) -> Vec<CoverTag> {
+    let tags = version.slots.iter().filter_map(|slot| match slot {
+        SlotUpdate::Listed(_, tag) => Some(*tag),
         _ => None,
     });
-    digests.collect()
+    tags.collect()
 }
 
 #[test]
@@ -96,17 +96,29 @@ fn a_site_that_gives_a_version_up_is_sent_just_the_covers_that_it_lacks() {
     let mut script = serving(3, 100);
     erase(&mut script, 0, 100);
     let missed = last_version(&script, 1);
-    let (log_index, collected) = (missed.log_index, listed(&missed)[..70].to_vec());
+    let mut alone = serving(1, 100);
+    erase(&mut alone, 0, 100);
+    let digest = |slot: &SlotUpdate| {
+        let SlotUpdate::Changed(presence, change) = slot else {
+            panic!("a single hub encloses every cover");
+        };
+        let cover = change.apply(presence.site, None).unwrap();
+        ShelvedCover::of(&cover).unwrap().digest()
+    };
+    let mut collected = Vec::from_iter(last_version(&alone, 1).slots[..71].iter().map(digest));
+    // The last is another cover with the same tag.
+    collected[70].0[31] ^= 1;
+    let log_index = missed.log_index;
     script.unanswered.remove(&1);
     let giving_up = ToHub::Missed {
         log_index,
-        collected: collected.clone(),
+        collected,
     };
     script.say(1, giving_up);
 
     let again = last_version(&script, 1);
     assert_eq!((again.name, again.slots.len()), (missed.name, 100));
-    assert_eq!(listed(&again), collected);
+    assert_eq!(listed(&again), listed(&missed)[..70]);
 }
 
 #[test]
@@ -185,7 +197,7 @@ fn shelve(shelf: &mut Shelf, now: Millis, applied: LogIndex, content: &str) -> T
     };
     let cover = ShelvedCover::of(&contribution.cover()).unwrap();
     let wanted = ToHub::Collect(WantedCovers {
-        covers: [(SiteId(1), WantedCover::Listed(cover.digest()))].into(),
+        covers: [(SiteId(1), WantedCover::Listed(cover.digest().into()))].into(),
         enough_bytes: 1,
     });
     shelf.receive(

@@ -248,7 +248,7 @@ fn new_records_make_half_as_many_versions_among_twice_as_many_hospitals() {
 }
 
 #[test]
-fn a_shelf_hands_out_no_cover_without_its_digest_but_one_that_is_marked_for_the_round() {
+fn a_shelf_hands_out_no_cover_without_its_tag_but_one_that_is_marked_for_the_round() {
     let mut shelf = Shelf::default();
     let [_, ToHub::Offer { contribution, .. }] = offer(&[], 0, "any", 1) else {
         panic!("an offer follows its keys");

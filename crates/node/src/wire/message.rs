@@ -14,7 +14,7 @@ pub trait Message: Serialize + DeserializeOwned + Described {
     /// message will cost it from the bytes that it has read, so sites compress nothing.
     const MAY_BE_PACKED: bool = false;
 
-    /// Whether it lists things that differ in little but their pseudonyms, and so is worth compressing.
+    /// Whether it lists things that differ in little but their pseudonyms or tags, and so is worth compressing.
     fn is_repetitive(&self) -> bool {
         false
     }
@@ -90,6 +90,7 @@ impl Message for ToSite {
                 _,
                 Reply::Answer(Answer::Proof(_) | Answer::Sample(_) | Answer::Deposits(_)),
             ) => false,
+            Self::Version { version, .. } => version.listed.is_some(),
             other => matches!(
                 other,
                 Self::Erase { .. } | Self::Receipts(_) | Self::Stubs(..) | Self::Reply(..)

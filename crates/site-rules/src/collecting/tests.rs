@@ -32,9 +32,11 @@ fn listing(hospitals: u16) -> VersionUpdate {
             shards_total: 1,
             share_serving: Some(1.0),
         };
-        SlotUpdate::Listed(presence, cover(site).digest())
+        SlotUpdate::Listed(presence, cover(site).digest().into())
     };
+    let digests = Vec::from_iter((1..=hospitals).map(|site| cover(SiteId(site)).digest()));
     VersionUpdate {
+        listed: ShelvedCover::digest_of_all(&digests),
         slots: (1..=hospitals).map(SiteId).map(listed).collect(),
         ..VersionUpdate::default()
     }
@@ -90,8 +92,12 @@ impl Trial {
 
     /// Returns how long it took, and how many covers the site had if it gave the version up.
     fn collect(&mut self, hospitals: u16) -> (Millis, Option<usize>) {
+        self.collect_for(listing(hospitals))
+    }
+
+    fn collect_for(&mut self, version: VersionUpdate) -> (Millis, Option<usize>) {
         let (mut collecting, began_at) = (Collecting::default(), self.now);
-        collecting.begin(began_at, listing(hospitals), None);
+        collecting.begin(began_at, version, None);
         loop {
             let (now, mut outputs) = (self.now, Vec::new());
             for (_, hub, covers) in self.answers.extract_if(.., |(at, ..)| *at <= now) {
@@ -133,6 +139,17 @@ fn a_cover_that_only_one_hub_has_is_found_and_one_that_none_has_costs_no_other()
     assert_eq!(trial.collect(40).1, None);
     trial.has = |_, maker| maker.0 != 1;
     assert_eq!(trial.collect(400).1, Some(399));
+}
+
+#[test]
+fn a_version_is_given_up_if_a_cover_only_has_the_tag_of_the_listed_one() {
+    let mut digests = [1, 2].map(|site| cover(SiteId(site)).digest());
+    digests[1].0[31] ^= 1;
+    let version = VersionUpdate {
+        listed: ShelvedCover::digest_of_all(&digests),
+        ..listing(2)
+    };
+    assert_eq!(Trial::new([40; 3]).collect_for(version), (40, Some(2)));
 }
 
 #[test]
