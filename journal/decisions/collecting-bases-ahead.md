@@ -15,12 +15,12 @@ The logs showed four causes.
 ## How it works
 
 1. **The leader begins a *round*** if a quarter of the hospitals owe a new base, and that much is worth listing. It names the holders to all sites, right behind its orders (`hub-rules/src/round.rs`).
-2. **Each holder marks its first clean cover** when it leaves that on the shelves. No other cover can be had without its digest. So a round costs at most one cover for each holder, and the maker decides which.
+2. **Each holder marks its first clean cover** when it leaves that on the shelves. No other cover can be had without the start of its digest. So a round costs at most one cover for each holder, and the maker decides which.
 3. **Each site asks every hub for one portion at a time,** of 24 kB, or 12 kB from the leader (`site-rules/src/shelves.rs`). To 400 sites that is 10 MB, or twice what a line holds at 40 ms. So no hub needs turns or timers, and a quick line takes more of the work.
    What one hub lacks or is late with, another is asked for. This goes on while no hub leads.
 4. **The leader makes one version.** It waits for all the offers, but for the last eighth only as long again as the others took, and never for more than a second.
    A round gives every hospital a new turn, so it waits for no [pace](the-pace-of-versions.md) but that of the last version as wide as its own.
-5. **The version lists the marked covers,** and encloses the few that were replaced meanwhile. A site uses a cover only once a version in the ledger has its digest, as before.
+5. **The version lists the marked covers,** and encloses the few that were replaced meanwhile. A site uses a cover only once a version in the ledger lists it, as before.
 
 **What a site may keep.** A marked cover is clean of the round's erasures, but it may have seen a patient who is erased a moment later. Before each version that does not end the round, the leader therefore names the holders again, without those whose slots have moved on.
 A site drops all that it has collected before it signs for a version that came without this word. It also drops it when it has no lease, and after a quarter of a lease (`site-rules/src/ahead.rs`). The simulator knows whom each base has seen, and checks this after every step.
@@ -45,13 +45,14 @@ A site drops all that it has collected before it signs for a version that came w
 | d43b0109 | A second hub is asked for a late portion | With 64 hospitals on hubs' lines of 30 Mbit/s, over a tenth of the sites had signed 0.2 s after the median, probably for a lost packet. In the test, a portion that takes 400 ms costs 180. |
 | 47d47821 | A short version goes right behind a list | A late holder's version raises the watermark, so the sites cannot install the storm's. They no longer ask for the next one, which saves a round trip and a wait for the leader's thread. |
 | 42cc9013 | Signatures are checked as the covers come | 400 checks of 50 µs leave the path from the last cover to the signature. |
+| 26ad5c20 | A version lists 8 bytes of each digest, and one digest over all, and is compressed | The list was 18 kB for each site, or 7 MB in one burst. In four storms of ten it reached over a tenth of the sites 0.2 to 0.4 s late, perhaps for lost packets. By arithmetic it is now 5 kB. If the one digest differs, the site gives the version up and is sent the right covers. |
 
 With the first three, and the other work of that day, five storms at 400 hospitals and 1.6M identifiers took **1.8 to 2.4 s, where they had taken 3.6 to 5.1.** The sites had 95% of the covers 0.52 s after they heard of the round, against a limit of 0.50.
-From the median offer to the last signature took 0.72 to 0.87 s in four of the storms. It took 1.24 s in one, in which the host took half the cores of one machine. Those runs did not alternate, and the last two changes were not in them.
+From the median offer to the last signature took 0.72 to 0.87 s in four of the storms. It took 1.24 s in one, in which the host took half the cores of one machine. Those runs did not alternate, and the last three changes were not in them. At the full size, ten storms took 2.3 to 3.6 s.
 
 ## A leader that dies in the storm
 
-With the same three changes that storm took 5.15 s, where it had taken 7.8 to 10 at the full size. Its log showed three more things, which we mended but have not timed.
+With the same three changes that storm took 5.15 s, where it had taken 7.8 to 10 at the full size. Its log showed three more things, which we then mended. With the first of them, and at the full size, such a storm took 4.67 s and the covers came once. The other two have not been timed.
 
 | commit | what the log showed | change |
 |---|---|---|
@@ -70,8 +71,7 @@ Heads are 0.75 MB/s, because one goes with each lease. We left them, since the h
 ## What still stands in the way
 
 - The covers are at the limit of three lines. Only shorter bases or more lines would help, and the round grows with the square of the hospitals.
-- The version's list is 18 kB for each site, and took 0.06 to 0.12 s to reach them all. Four bytes of each digest and one hash over all would make it 3 kB.
-- The last signature comes 0.11 to 0.57 s after the median, from machines whose host takes their cores. Fourteen late holders once made six more versions.
+- The largest stretch is now the slowest sites, on machines whose host takes their cores. At the full size the last offer came 0.45 s after the median, and the last signature 0.4 s. Fourteen late holders once made six more versions.
 - A portion does not shrink on a narrow line. With 64 hospitals on 30 Mbit/s, 4% of the packets were lost in a storm.
 - A single hub has no shelves, and still sends a storm's bases in turns.
 

@@ -3,7 +3,7 @@
 //! The leader names the holders to all sites as soon as it has sent the erasures. Each holder marks its first
 //! clean cover on the [shelves](crate::Shelf), where the sites look for it. Meanwhile the leader takes no
 //! offer of those holders, so that one version has them all. No promise rests on any of this: a site uses a
-//! cover only once a version lists its digest.
+//! cover only once a version lists it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
