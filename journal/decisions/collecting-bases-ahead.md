@@ -52,7 +52,7 @@ From the median offer to the last signature took 0.72 to 0.87 s in four of the s
 
 ## A leader that dies in the storm
 
-With the same three changes that storm took 5.15 s, where it had taken 7.8 to 10 at the full size. Its log showed three more things, which we then mended. With the first of them, and at the full size, such a storm took 4.67 s and the covers came once. The other two have not been timed.
+With the same three changes that storm took 5.15 s, where it had taken 7.8 to 10 at the full size. Its log showed three more things, which we mended but have not timed. A second such storm, at the full size and without those mends, took 4.67 s.
 
 | commit | what the log showed | change |
 |---|---|---|
