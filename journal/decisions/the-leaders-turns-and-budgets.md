@@ -54,8 +54,10 @@ The second and the fifth row also have the other changes of that day, among them
 ## What failed
 
 - **We thought that turns would be enough for twelve lists.** With them, single erasures were written within a second, and still got no 202 for 33 s. The leader wrote lists faster than the keepers saved them, and every acknowledgement waits for all earlier copies.
-  So long calls now wait while the keepers lack more than one step's copies, and attestations while they lack two.
+  So lists now wait while the keepers lack more than one step's copies, and attestations while they lack two.
 - **The first such wait lasted 4 s at most** (d0f01260). On a starved machine the leader still ran further ahead with each step, and the gap was 48 s. Now the wait ends only once the keepers have saved nothing for 4 s.
+- **At first every long call waited for the keepers, and did so anew after each step.** The simulator's tight budget found the flaw, in seed 100000021. A keeper that returns after a recovery saves nothing until it has given its copies back, and each of those calls waited 4 s for that very keeper.
+  Now only lists and attestations wait, and keepers that were silent once are not waited for until they save something.
 - **Smaller steps would have changed who is erased.** Of two orders for one person, the second may reach further, but only within the same step. So a step also takes the later orders that share links or numbers with its own, and the site sends all of the rest each time.
   The existing cases of that rule passed without this, and the test needed a new one.
 - Ties went to the lowest site number at first, which cost the last hospitals some of their turns.

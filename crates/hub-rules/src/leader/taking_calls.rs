@@ -19,7 +19,7 @@ use crate::work::{Budget, Lane, Work, least_work, work_of_attestation};
 /// at once, and not when its time is up. A hospital's own lists count twice, so that it cannot fill the line.
 const LISTS_AHEAD_MAX: usize = 16;
 
-/// Long work waits no longer for keepers that have saved nothing for this long, since they may be down.
+/// Lists and attestations wait no longer for keepers that have saved nothing for this long, since they may be down.
 const KEEPERS_WAIT_MS: Millis = 4_000;
 
 /// What one step leaves for the next to go by.
@@ -31,10 +31,12 @@ pub(super) struct Intake {
     was_long: bool,
     /// Whether its attestations left no room for a long call.
     owes_long_call: bool,
-    /// Until when long work waits for the keepers, if they are behind. Only long work begins such a time.
-    waits_until: Millis,
+    /// Until when lists and attestations wait for the keepers, if they are behind. Only long work begins such a time.
+    waits_until: Option<Millis>,
     /// How many changes they lacked when the leader last looked.
     unsaved: usize,
+    /// Whether such a time has run out, and they have saved nothing since.
+    are_keepers_silent: bool,
     /// Since when attestations have been left waiting for a round's version.
     pub(super) holds_attestations_since: Option<Millis>,
 }
@@ -45,6 +47,7 @@ struct Round {
     lane: Lane,
     /// It takes calls only of hospitals that have a short erasure waiting.
     is_for_erasures: bool,
+    takes_lists: bool,
     spent: Work,
     /// Whether its next call is taken however much is spent.
     is_owed: bool,
@@ -60,6 +63,7 @@ impl Round {
             budget,
             lane,
             is_for_erasures: false,
+            takes_lists: true,
             spent: 0,
             is_owed: false,
             is_full: false,
@@ -79,7 +83,9 @@ impl Round {
     /// Short calls may also use what long ones leave.
     fn wants(&self, waiting: &Waiting) -> bool {
         let lane = waiting.lane;
-        lane == self.lane || (lane, self.lane) == (Lane::Short, Lane::Long)
+        let is_list = lane == Lane::Long && matches!(waiting.call, Call::Erase(_));
+        (lane == self.lane || (lane, self.lane) == (Lane::Short, Lane::Long))
+            && (self.takes_lists || !is_list)
     }
 
     /// The rank of the next call of `session`, and its place in the queue.
@@ -109,14 +115,20 @@ impl LeaderState {
         work.sum::<Work>() >= LISTS_AHEAD_MAX * CALL_PATIENTS_MAX
     }
 
-    /// Whether long work must wait, because the keepers lack the copies of more than so many `steps`. Every
+    /// Whether lists or attestations must wait, because the keepers lack the copies of more than so many `steps`. Every
     /// acknowledgement waits for all earlier copies, so running further ahead would only make all of them late.
     fn is_ahead_of_keepers(&mut self, state: &State, now: Millis, steps: usize) -> bool {
         let (unsaved, intake) = (self.keeping.unsaved(state), &mut self.intake);
         let has_shrunk = unsaved < std::mem::replace(&mut intake.unsaved, unsaved);
-        let is_waiting = now < intake.waits_until && unsaved > self.budget.step;
+        let is_behind = unsaved > self.budget.step;
+        if has_shrunk || !is_behind {
+            intake.are_keepers_silent = false;
+        }
+        let is_waiting = is_behind && intake.waits_until.is_some_and(|until| now < until);
         if is_waiting && has_shrunk {
-            intake.waits_until = now + KEEPERS_WAIT_MS;
+            intake.waits_until = Some(now + KEEPERS_WAIT_MS);
+        } else if intake.waits_until.take_if(|until| now >= *until).is_some() {
+            intake.are_keepers_silent = is_behind && !has_shrunk;
         }
         is_waiting && unsaved > steps * self.budget.step && self.is_trusted(state)
     }
@@ -165,21 +177,24 @@ impl LeaderState {
         let mut long = Round {
             spent: attested,
             is_owed: self.intake.owes_long_call,
+            // Other calls go on, since a keeper that gives its copies back saves none until it is done.
+            takes_lists: !self.is_ahead_of_keepers(entry.state, entry.now, 1),
             ..Round::of(self.budget, Lane::Long)
         };
         // An erasure that has waited for one long step does not wait for a second.
         let gives_way = self.intake.was_long && short.has_erasure;
-        if !gives_way && !self.is_ahead_of_keepers(entry.state, entry.now, 1) {
+        if !gives_way {
             self.take_calls(entry, &mut long, &mut bytes);
             self.intake.owes_long_call = long.is_full && long.spent == attested;
         }
         self.intake.was_long = long.spent - attested > self.budget.step / 2;
-        if long.spent > self.budget.step / 2 {
-            self.intake.waits_until = entry.now + KEEPERS_WAIT_MS;
+        if long.spent > self.budget.step / 2 && !self.intake.are_keepers_silent {
+            self.intake.waits_until = Some(entry.now + KEEPERS_WAIT_MS);
         }
         // Nor does it wait for the turn of its own hospital's load, which it may not pass.
         let mut ahead = Round {
             is_for_erasures: true,
+            takes_lists: false,
             ..Round::of(self.budget, Lane::Long)
         };
         self.take_calls(entry, &mut ahead, &mut bytes);

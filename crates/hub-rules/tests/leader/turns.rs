@@ -117,7 +117,7 @@ fn hospitals_take_turns_with_their_lists_and_single_erasures_go_between_them() {
 }
 
 #[test]
-fn lists_wait_for_keepers_that_are_behind_but_not_for_ever_and_single_erasures_do_not() {
+fn lists_wait_for_keepers_that_are_behind_but_not_for_ever_and_other_calls_do_not() {
     let (mut script, sites) = (Script::founded(3), [1, 2, 3]);
     let lists_taken =
         |script: &Script| script.hub.state().erasures().all().len() / CALL_PATIENTS_MAX;
@@ -126,15 +126,16 @@ fn lists_wait_for_keepers_that_are_behind_but_not_for_ever_and_single_erasures_d
     script.write_all();
     script.pass(1_000, &sites);
     script.erase();
+    let pseudonyms = patients(usize::MAX - 2_000..usize::MAX);
+    let enrol = Call::Enrol {
+        commitment: script.commitment(2, &pseudonyms),
+        pseudonyms,
+    };
+    assert_eq!(script.call(2, enrol), Some(Reply::Done));
     assert_eq!(lists_taken(&script), 1);
+    // Keepers that have been silent once are not waited for again.
     script.pass(3_000, &sites);
-    assert_eq!(lists_taken(&script), 2);
-
-    script.stalled.clear();
-    sites.iter().for_each(|&site| script.hello(site, 0, None));
-    (4..7).for_each(|number| send(&mut script, 1, 0, list(number)));
-    script.write_all();
-    assert_eq!(lists_taken(&script), 5);
+    assert_eq!(lists_taken(&script), 4);
 }
 
 #[test]
