@@ -23,4 +23,6 @@ And what was saved in one era must not release a reply under the next era's rule
 **The test.** `streaming::a_new_leader_takes_requests_before_it_has_restated_all_that_is_open_but_tells_nothing_of_the_rest` in `hub-rules/tests/leader` looks at the keepers' disks at the moment of each reply.
 A batch is as long as the leader's budget for a step, so the simulator's tight scenarios have batches of four. We also ran 1,600 seeds once with batches of one, and they kept every promise through 1,796 recoveries.
 
+With 500,000 open erasures on real processes, the first request was accepted 1.1 s after the leader's death, against 7.8 s at dbdcff31. That is one run of each, on a busy machine.
+
 **The cost.** The ledger has a new event, of the fourth vocabulary. While more than one batch is open, questions about older erasures still wait for all of them after a change of leader, and get 503 if that takes over five seconds.
