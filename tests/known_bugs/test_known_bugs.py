@@ -16,6 +16,8 @@ SUPPORT = HERE / "support"
 FIXED = HERE / "fixed"
 # These take minutes, or their verdicts depend on the machine's speed or memory.
 OVERLOAD = HERE / "overload"
+RUNS_OVERLOAD = os.environ.get("TAMSIN_TEST_OVERLOAD") == "1"
+FIXED_SCRIPTS = sorted(FIXED.rglob("*.py") if RUNS_OVERLOAD else FIXED.glob("*.py"))
 SCRIPTS = sorted(script for script in HERE.glob("*/*.py") if script.parent not in (SUPPORT, FIXED))
 # Each run gets a network, a /dev/shm and processes of its own, all of which end with it.
 APART = ["unshare", "--net", "--mount", "--pid", "--kill-child", "--mount-proc", "sh", "-c"]
@@ -27,7 +29,7 @@ class BugShown(Exception):
 
 
 def expected_failure(script: Path) -> object:
-    is_run = script.parent != OVERLOAD or os.environ.get("TAMSIN_TEST_OVERLOAD") == "1"
+    is_run = script.parent != OVERLOAD or RUNS_OVERLOAD
     reason = "an open bug; see the README's known issues"
     mark = pytest.mark.xfail(strict=True, raises=BugShown, run=is_run, reason=reason)
     return pytest.param(script, id=script.stem, marks=mark)
@@ -45,7 +47,7 @@ def run_apart(script: Path) -> subprocess.CompletedProcess[str]:
     )
 
 
-@pytest.mark.parametrize("script", sorted(FIXED.glob("*.py")), ids=lambda script: script.stem)
+@pytest.mark.parametrize("script", FIXED_SCRIPTS, ids=lambda script: script.stem)
 def test_fixed_bug(script: Path) -> None:
     done = run_apart(script)
     assert done.returncode == 0, done.stdout + done.stderr

@@ -16,17 +16,15 @@ use tokio::time::sleep;
 
 use crate::database::{self, StoredState};
 use crate::input::Input;
+use crate::persisting::persist;
 
 /// How often a follower reads. `Ledger` offers no way to wait for a change.
 const POLL: Duration = Duration::from_millis(50);
-const RETRY: Duration = Duration::from_millis(50);
 /// How often a new leader looks whether the other hubs have its claim.
 const SHARE_POLL: Duration = Duration::from_millis(10);
 /// An entry of this size may be long on its way between hubs, so leases do not wait for it.
 const LARGE_ENTRY_BYTES: usize = 64 << 10;
 const TOUCH_EVERY: Duration = Duration::from_millis(250);
-/// A ledger that keeps failing is logged once in this many tries.
-const TRIES_PER_WARNING: u32 = 100;
 
 /// Opens a ledger that says so, in an entry, when it was taken from a copy.
 pub(crate) async fn open(
@@ -241,24 +239,6 @@ async fn touch_until_warned(ledger: &dyn Ledger, length: LogIndex, inputs: &mpsc
         if let Ok(Outcome::Written) = ledger.touch(length).await {
             _ = inputs.send(Input::Touched).await;
         }
-    }
-}
-
-pub(crate) async fn persist<T, F: Future<Output = Result<T, Error>>>(
-    attempt: impl Fn() -> F,
-) -> Result<T, Error> {
-    let mut tries = 0;
-    loop {
-        tries += 1;
-        match attempt().await {
-            Ok(outcome) => return Ok(outcome),
-            Err(error) if !error.is_transient() => return Err(error),
-            Err(error) if tries % TRIES_PER_WARNING == 0 => {
-                tracing::warn!(%error, "the ledger is not answering")
-            }
-            Err(error) => tracing::debug!(%error, "the ledger did not answer"),
-        }
-        sleep(RETRY).await;
     }
 }
 

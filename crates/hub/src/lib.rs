@@ -17,6 +17,7 @@ mod ledger_io;
 mod links;
 mod long_steps;
 mod peer;
+mod persisting;
 mod prover;
 mod pulse;
 mod readers;

@@ -209,8 +209,11 @@ async fn two_wiped_hubs_of_five_fetch_what_etcd_has_trimmed() {
 async fn etcd_is_trimmed_while_a_hub_is_down() {
     let (mut hubs, mut log) = (Hubs::with_members(3).await, Vec::new());
     hubs.stop(2).await;
+    let began_at = Instant::now();
     grow(&hubs, 0, &mut log, "missed", 100).await;
-    assert_eq!(hubs.entries_in_etcd(), 100);
+    // etcd keeps what a minority lacks for nine seconds, and a busy machine can take longer to write it.
+    let kept = hubs.entries_in_etcd();
+    assert!(kept == 100 || began_at.elapsed() >= Duration::from_secs(9));
     until("etcd is trimmed", async || {
         (hubs.entries_in_etcd() == 0).then_some(())
     })

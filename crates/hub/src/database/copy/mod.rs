@@ -31,7 +31,7 @@ use tokio::time::{sleep, timeout};
 use super::engine::empty;
 use super::snapshot::Folder;
 use super::{Database, Duty, FORMAT, StoredState, folder};
-use crate::ledger_io::persist;
+use crate::persisting::persist;
 use digest::{Digest, digest};
 pub(super) use lending::Lender;
 
