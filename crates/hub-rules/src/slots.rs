@@ -1,24 +1,27 @@
 //! Which contributions make the next version, and when a holder has kept an erasure waiting too
 //! long.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, VecDeque};
+mod assembling;
+mod deadlines;
+mod progress;
+mod rounds;
 
-use tamsin_protocol::{
-    Attestation, Claim, Digest, Event, LogIndex, Millis, Publication, SiteId, SlotChange,
-    encoded_bytes,
-};
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use tamsin_protocol::{Attestation, Claim, Event, LogIndex, Millis, Publication, SiteId};
 use tamsin_state::{Member, State};
 
+use self::assembling::{Next, assemble};
+use self::progress::{Pending, SiteProgress, Urgency};
 use super::depot::Depot;
-use super::listing::Listing;
 use super::pace::Pace;
-use super::quota::{OVERHEAD_BYTES, Purpose, Quotas};
+use super::quota::{Purpose, Quotas};
 use super::recovery::HeldBack;
-use super::relay::{Basis, Offer, Place, Readers, Relay};
+use super::relay::{Basis, Offer, Readers, Relay};
 use super::reprieves::ReprieveTimers;
 use super::round::Round;
-use super::settings::{GRACE_MS, OVERDUE_FACTOR, time_limit_ms};
+use super::settings::GRACE_MS;
 
 /// A holder that is alive but has nothing clean to offer is withdrawn after this long. It is far
 /// longer than the grace of a silent one, because withdrawing every busy site would stop all
@@ -27,131 +30,6 @@ pub(super) const PATIENCE_MS: Millis = 10_000;
 /// How long sites have to answer when all of them are asked for a new offer.
 const CALL_MS: Millis = 3 * GRACE_MS;
 
-#[derive(Clone, Copy)]
-struct Pending {
-    log_index: LogIndex,
-    written_at: Millis,
-    /// For how much of the time since then the hub was not listening. That is not held against the
-    /// site, but it does not lengthen the patient's wait either.
-    excused_ms: Millis,
-}
-
-impl Pending {
-    fn new(log_index: LogIndex, written_at: Millis) -> Self {
-        Self {
-            log_index,
-            written_at,
-            excused_ms: 0,
-        }
-    }
-}
-
-#[derive(Default)]
-struct SiteProgress {
-    heard_at: Millis,
-    offer: Option<Offer>,
-    /// A newer offer, which waits for room in a version or for the site's quota.
-    waiting: Option<Offer>,
-    /// When an offer was last taken in the site's present session.
-    taken_at: Option<Millis>,
-    /// When it joined, if that was under this leader.
-    admitted_at: Option<Millis>,
-    /// The site's pending erasures that its slot has not [taken in](Offer::taken_in) yet.
-    pending: VecDeque<Pending>,
-    /// Held back until the offers that came before them are published, so that by the time an
-    /// erasure is complete, its retrained shard is in a version.
-    attestations: Vec<Attestation>,
-    /// Those that wait for the version on its way.
-    publishing: Vec<Attestation>,
-    /// Those that wait for nothing any more.
-    released: Vec<Attestation>,
-}
-
-/// How soon a waiting offer should be in a version.
-enum Urgency {
-    /// No erasure waits for it.
-    Refresh,
-    /// One does, so it goes in the hospital's next turn.
-    Erasure,
-    /// Without it, the hospital could lose its slot, or some site be unable to open the version.
-    Immediate,
-}
-
-impl SiteProgress {
-    fn urgency(
-        &self,
-        state: &State,
-        now: Millis,
-        is_fit: impl Fn(&Offer) -> bool,
-    ) -> Option<Urgency> {
-        let waiting = self.waiting.as_ref()?;
-        let taken = self.offer.as_ref().filter(|_| self.taken_at.is_some());
-        let Some(taken) = taken.filter(|taken| taken.has_key_of(waiting) && is_fit(taken)) else {
-            return Some(Urgency::Immediate);
-        };
-        let is_as_clean = (waiting.applied, waiting.taken_in) == (taken.applied, taken.taken_in);
-        if is_as_clean && !self.attests_waiting_offer() {
-            return Some(Urgency::Refresh);
-        }
-        let oldest = self.oldest_pending(taken.taken_in);
-        let is_late = oldest.is_some_and(|oldest| now >= oldest.written_at + state.away_after_ms());
-        Some(match is_late || now >= self.heard_at + GRACE_MS {
-            true => Urgency::Immediate,
-            false => Urgency::Erasure,
-        })
-    }
-
-    /// Whether the site has attested a retraining that only its waiting offer may have. If the taken
-    /// offer has every shard, then it or the offer that fences the erasure has the retrained ones.
-    fn attests_waiting_offer(&self) -> bool {
-        let lacks_shards = |taken: &Offer| !taken.is_whole || taken.applied < taken.taken_in;
-        !self.attestations.is_empty()
-            && self.waiting.is_some()
-            && self.offer.as_ref().is_some_and(lacks_shards)
-    }
-
-    /// Takes the waiting offer, and returns about how many bytes each site must be sent for it. A site
-    /// that is over its quota keeps its last offer, or loses its slot if an erasure will wait no longer.
-    fn take_offer(
-        &mut self,
-        quotas: &mut Quotas,
-        now: Millis,
-        site: SiteId,
-        purpose: Purpose,
-    ) -> Option<usize> {
-        let offer = self.waiting.take_if(|offer| {
-            let bytes = encoded_bytes(&offer.manifest) + 2 * OVERHEAD_BYTES;
-            quotas.spend(now, site, bytes, purpose)
-        })?;
-        let bytes = offer.bytes_since(self.offer.as_ref());
-        (self.offer, self.taken_at) = (Some(offer), Some(now));
-        Some(bytes)
-    }
-
-    /// The oldest of the site's pending erasures after `clean_through`.
-    fn oldest_pending(&self, clean_through: LogIndex) -> Option<&Pending> {
-        let mut pending = self.pending.iter();
-        pending.find(|erasure| erasure.log_index > clean_through)
-    }
-
-    /// Whether an erasure waits for an offer of `site` that the leader has yet to take.
-    fn owes_offer(&self, state: &State, site: SiteId) -> bool {
-        let taken_in = self.offer.as_ref().map_or(0, |offer| offer.taken_in);
-        let member = state.member(site).filter(|member| !member.removed);
-        member.is_some_and(|it| {
-            self.oldest_pending(taken_in.max(it.slot.clean_through))
-                .is_some()
-        })
-    }
-
-    /// Whether an erasure after `clean_through` has been overdue for a whole grace. The next version
-    /// must then be clean of it, whatever the holder is waiting for.
-    fn is_out_of_time(&self, clean_through: LogIndex, state: &State, now: Millis) -> bool {
-        self.oldest_pending(clean_through)
-            .is_some_and(|oldest| now >= oldest.written_at + time_limit_ms(state))
-    }
-}
-
 enum Verdict<'a> {
     Include(&'a Offer),
     /// Empty the slot, and count it clean of every pending erasure so far.
@@ -159,18 +37,6 @@ enum Verdict<'a> {
     StayEmpty,
     /// The ledger names a contribution for this slot that this hub has not been sent yet.
     Wait,
-}
-
-/// A version on its way to the ledger.
-struct Next {
-    is_being_written: bool,
-    ends_round: bool,
-    changes: Vec<SlotChange>,
-    relay: Relay,
-    /// The manifests that are not in the ledger yet.
-    descriptions: Vec<Event>,
-    /// The slots that will have [taken in](Offer::taken_in) more than they are clean of, and how much.
-    taken_in: Vec<(SiteId, LogIndex)>,
 }
 
 /// The leading hub's contributions and version. They live in memory only.
@@ -224,20 +90,6 @@ impl Slots {
             held_back: HeldBack::default(),
             reprieves: ReprieveTimers::default(),
         }
-    }
-
-    /// Works out when the erasures that are waiting at a takeover run out of time, without comparing
-    /// two hubs' clocks. A hub that followed its predecessor knows that the ledger had not grown for
-    /// `quiet_ms` before its own claim. One that did not allows only the time that sites need to offer.
-    pub(super) fn inherit(&mut self, state: &State, now: Millis, quiet_ms: Option<Millis>) {
-        let left_ms = |erased_at| {
-            let last_ms = state.time_ms(state.last_index() - 1)?;
-            let waited_ms = last_ms.saturating_sub(state.time_ms(erased_at)?);
-            let left_ms = time_limit_ms(state).saturating_sub(waited_ms);
-            Some(quiet_ms.map_or(left_ms.min(CALL_MS), |quiet| left_ms.saturating_sub(quiet)))
-        };
-        let left_ms = state.erasures().oldest_uncleared().and_then(left_ms);
-        self.inherited_due_at = left_ms.map(|left_ms| now + left_ms);
     }
 
     /// Under an approved duration a holder has one lease in which to restart. After that, its erasures are
@@ -337,52 +189,6 @@ impl Slots {
             progress.publishing,
             progress.released,
         ) = Default::default();
-    }
-
-    /// Returns whether a round has just begun.
-    pub(super) fn begin_round(&mut self, state: &State, now: Millis, listing: Listing) -> bool {
-        let (sites, line_bytes_a_ms) = (self.readers.count(), self.pace.line_bytes_a_ms());
-        if self.round.is_some()
-            || !listing.needs_round(sites, sites, line_bytes_a_ms)
-            || !self.pace.allows_round(now)
-            || !self.held_back.is_empty()
-        {
-            return false;
-        }
-        let owes_offer = |&(&site, progress): &(&SiteId, &SiteProgress)| {
-            !progress.pending.is_empty() && progress.owes_offer(state, site)
-        };
-        let holders = Vec::from_iter(self.sites.iter().filter(owes_offer).map(|(&site, _)| site));
-        if !listing.needs_round(holders.len(), sites, line_bytes_a_ms) {
-            return false;
-        }
-        let round = self.round.insert(Round::begin(state, now, holders));
-        for (&site, progress) in &self.sites {
-            (progress.waiting.iter()).for_each(|offer| round.note_offer(site, offer));
-        }
-        self.pace.give_new_turns();
-        true
-    }
-
-    /// A new leader takes each site's first offer at once, so its version may come before the round is due.
-    fn is_round_mostly_taken(&self, state: &State) -> bool {
-        let owes_offer = |&(site, _): &(SiteId, _)| {
-            (self.sites.get(&site)).is_some_and(|it| it.owes_offer(state, site))
-        };
-        (self.round.as_ref())
-            .is_some_and(|it| 2 * it.holders().filter(owes_offer).count() < it.holders().count())
-    }
-
-    /// Whether the round's version should be made now. A round that needs none ends at once.
-    fn is_round_due(&mut self, state: &State, now: Millis) -> bool {
-        let is_published = |(site, erased_at)| {
-            let oldest = self.sites.get(&site).and_then(|it| it.pending.front());
-            oldest.is_none_or(|it| it.log_index > erased_at) || !state.belongs(site)
-        };
-        self.round.take_if(|it| it.holders().all(is_published));
-        let is_silent =
-            |site| (self.sites.get(&site)).is_none_or(|it| now >= it.heard_at + GRACE_MS);
-        (self.round.as_mut()).is_some_and(|round| round.is_due(now, is_silent))
     }
 
     /// Takes the waiting offers that the next version has room for.
@@ -503,63 +309,6 @@ impl Slots {
         Some(excluded)
     }
 
-    /// Whether the version in service has a patient whose erasure is overdue, or may be held back.
-    pub(super) fn has_overdue(&self, state: &State, now: Millis) -> bool {
-        let is_overdue =
-            |(_, written_at)| now >= written_at + OVERDUE_FACTOR * state.away_after_ms();
-        self.uncleared(state).any(is_overdue)
-            || self.late_since.is_some()
-            || !self.held_back.is_empty()
-    }
-
-    /// Whether an erasure has run out of time while this leader has yet to make its first version.
-    /// A wall clock that is ahead ends leases sooner than it should. No fence depends on it.
-    pub(super) fn is_late_with_first_version(
-        &mut self,
-        state: &State,
-        now: Millis,
-        wall_ms: u64,
-    ) -> bool {
-        let is_out_of_time = |erased_at| {
-            let written_ms = state.time_ms(erased_at).unwrap_or(wall_ms);
-            wall_ms >= written_ms.saturating_add(time_limit_ms(state))
-                || self.inherited_due_at.is_some_and(|due_at| now >= due_at)
-        };
-        let erasures = state.erasures();
-        let is_late =
-            self.current.is_none() && erasures.oldest_uncleared().is_some_and(is_out_of_time);
-        self.late_since = is_late.then(|| self.late_since.unwrap_or(now));
-        is_late
-    }
-
-    /// When the sites' time to answer a call for offers is over.
-    fn call_ends_at(&self, state: &State) -> Millis {
-        if self.current.is_some() {
-            return self.called_at + CALL_MS;
-        }
-        // A new leader's welcomes, and the answers to them, all cross its links at once.
-        let ends_at = self.called_at + (2 * state.away_after_ms()).clamp(CALL_MS, PATIENCE_MS);
-        // A late leader grants no lease, so its version must come before the last ones run out.
-        let hurried = |since: Millis| (since + state.lease_ms() / 4).max(self.called_at + GRACE_MS);
-        ends_at.min(self.late_since.map_or(ends_at, hurried))
-    }
-
-    /// Whether the model has just been switched, and the old one may serve on until every site has offered
-    /// the new one. A version without a slow site's shards would gain nothing, unless an erasure or a removal
-    /// needs it. The wait is limited all the same, or one hospital could undo the others' decision.
-    fn can_put_off_switch(&self, state: &State, now: Millis) -> bool {
-        let spec = || state.plans().serving.spec.name();
-        let needs_version = |(site, member): (SiteId, &Member)| {
-            member.slot.clean_through < state.erasures().last_erasure(site)
-                || (member.removed && member.slot.contribution.is_some())
-        };
-        now < self.called_at + PATIENCE_MS
-            && (self.current.as_ref()).is_some_and(|relay| relay.spec != spec())
-            && !state.members().any(needs_version)
-            && self.held_back.is_empty()
-            && self.sites.values().all(|it| it.attestations.is_empty())
-    }
-
     /// Whether every holder of one entry's erasures has made an offer that is clean of them, and that
     /// is not published yet.
     pub(super) fn has_all_offers_for_an_entry(&self, state: &State) -> bool {
@@ -574,15 +323,6 @@ impl Slots {
             }
         }
         by_entry.into_values().any(|has_all| has_all)
-    }
-
-    /// The sites whose slots are not clean of every erasure, and when the oldest of those was written.
-    fn uncleared(&self, state: &State) -> impl Iterator<Item = (SiteId, Millis)> {
-        state.members().filter_map(|(site, member)| {
-            let progress = self.sites.get(&site)?;
-            let oldest = progress.oldest_pending(member.slot.clean_through)?;
-            Some((site, oldest.written_at))
-        })
     }
 
     /// The sites whose attestations need not wait for an offer's turn.
@@ -744,49 +484,4 @@ fn fitness(state: &State, readers: &Readers) -> impl Fn(SiteId, &Offer) -> bool 
             && plan.budget.among(sharers).spend(offer.cost).is_ok()
             && offer.reaches(site, readers)
     }
-}
-
-/// One site's part in the next version: its offer, if that is included, and the log index that its
-/// slot is then clean through.
-type Choice<'a> = (SiteId, &'a Member, Option<&'a Offer>, LogIndex);
-
-/// Whether a recovery has left `site` out. Before the first, a roster that is unknown is that of a
-/// founder which has never started.
-fn has_lost_roster(state: &State, site: SiteId) -> bool {
-    !state.knows_roster(site) && !state.erasures().is_unheard(site) && state.epoch() > 0
-}
-
-/// The version that `choices` make, and the sites left out of it.
-fn assemble(
-    state: &State,
-    spec: Digest,
-    choices: Vec<Choice>,
-    taken_in: Vec<(SiteId, LogIndex)>,
-) -> (Next, Vec<SiteId>) {
-    let (mut changes, mut descriptions, mut slots, mut excluded) = (vec![], vec![], vec![], vec![]);
-    for (site, member, offer, clean_through) in choices {
-        let contribution = offer.map(|offer| (offer.name, &offer.manifest));
-        let change = SlotChange::new(site, member.slot, clean_through, contribution);
-        slots.extend((!member.removed).then_some(Place {
-            site,
-            slot: change.slot,
-            offer,
-            has_patients: !member.roster.is_empty() || has_lost_roster(state, site),
-        }));
-        excluded.extend(offer.is_none().then_some(site));
-        if change.slot != member.slot {
-            changes.push(change);
-            let manifest = contribution.map(|(_, manifest)| manifest.clone());
-            descriptions.extend(manifest.map(|manifest| Event::Describe { site, manifest }));
-        }
-    }
-    let next = Next {
-        is_being_written: false,
-        ends_round: false,
-        changes,
-        relay: Relay::new(spec, &slots),
-        descriptions,
-        taken_in,
-    };
-    (next, excluded)
 }
