@@ -35,6 +35,8 @@ struct Record {
     signed: LogIndex,
     /// Since when it has owed a signature without giving any.
     owes_since: Option<Millis>,
+    /// For how much of that time it has been heard in its present session.
+    heard_owing_ms: Millis,
     /// Whether it has held no lease since before this leader met it, and has signed nothing yet.
     is_unproven: bool,
     heard_at: Millis,
@@ -84,9 +86,8 @@ impl Laggards {
         let Incarnation { site, run } = incarnation;
         if let Some(record) = self.records.get_mut(&site).filter(|it| it.run == run) {
             // A site that holds no version signs at every welcome, though nothing more may reach it.
-            if let Some(since) = record.owes_since {
-                record.stalls.add(since.max(self.listening_since), now);
-            }
+            let since = now.saturating_sub(std::mem::take(&mut record.heard_owing_ms));
+            record.stalls.add(since.max(self.listening_since), now);
             return;
         }
         // A site that holds a lease must be able to renew it while it waits for its welcome.
@@ -99,6 +100,7 @@ impl Laggards {
                 0
             },
             owes_since: None,
+            heard_owing_ms: 0,
             is_unproven: !has_lease && state.fenced_watermark() > 0,
             heard_at: now,
             silences: Absences::default(),
@@ -114,6 +116,9 @@ impl Laggards {
         if let Some(record) = self.records.get_mut(&site) {
             let silent_since = std::mem::replace(&mut record.heard_at, now);
             (record.silences).add(silent_since.max(self.listening_since), now);
+            if record.owes_since.is_some() && now < silent_since + ABSENCE_MIN_MS {
+                record.heard_owing_ms += now.saturating_sub(silent_since);
+            }
         }
     }
 
@@ -129,6 +134,7 @@ impl Laggards {
             && watermark > record.signed
         {
             (record.signed, record.owes_since, record.is_unproven) = (watermark, None, false);
+            record.heard_owing_ms = 0;
         }
     }
 

@@ -493,7 +493,9 @@ impl Site {
     pub fn advance(&mut self, now: Millis, disk: &dyn Disk) {
         self.advanced_at = now;
         self.advance_round(now);
-        if self.core.steadiness.advance(now) && self.is_connected() && self.leaving.is_none() {
+        // A site that has no version to serve gains nothing from a longer lease.
+        let is_serving = self.core.serving.newest().is_some() && self.leaving.is_none();
+        if self.core.steadiness.advance(now) && self.is_connected() && is_serving {
             self.core.send(ToHub::Unpaused);
         }
         if self.leaving.is_some() {

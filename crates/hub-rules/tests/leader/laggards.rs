@@ -177,6 +177,19 @@ fn a_site_whose_line_keeps_dropping_gets_whole_leases_once_it_says_that_it_was_r
 }
 
 #[test]
+fn outages_after_which_a_running_site_connects_again_and_signs_shorten_no_lease() {
+    let mut script = federation();
+    for _ in 0..4 {
+        erase(&mut script, &SOUND);
+        script.pass(7_000, &SOUND);
+        reconnect(&mut script);
+        script.cosign(LAGGARD);
+        script.say(LAGGARD, ToHub::Unpaused);
+        assert_eq!(next_lease_ms(&mut script), Some(LONG_LEASE_MS));
+    }
+}
+
+#[test]
 fn a_site_that_signs_only_when_it_connects_again_gets_brief_leases() {
     let mut script = federation();
     for _ in 0..2 {
