@@ -182,6 +182,7 @@ fn outages_after_which_a_running_site_connects_again_and_signs_shorten_no_lease(
     for _ in 0..4 {
         erase(&mut script, &SOUND);
         script.pass(7_000, &SOUND);
+        script.unanswered.remove(&LAGGARD);
         reconnect(&mut script);
         script.cosign(LAGGARD);
         script.say(LAGGARD, ToHub::Unpaused);
