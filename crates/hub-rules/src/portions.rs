@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
-use tamsin_protocol::{ErasureOrder, Pseudonym};
+use itertools::Itertools;
+use tamsin_protocol::{CALL_PATIENTS_MAX, ErasureOrder, Pseudonym};
 use tamsin_state::Identities;
 
 use super::entry_builder::EntryBuilder;
@@ -13,8 +14,9 @@ const PAIRS_READ: usize = 6;
 /// The rows of so many orders are read side by side at first, and then those of as many as are likely to fit.
 const FIRST_READ_ORDERS: usize = 4_096;
 
-/// Later orders are looked for among this many identifiers around an order's own.
-const AROUND_MAX: usize = 1_024;
+/// The orders for connected identifiers stay together even if they are this many budgets of work. Beyond that,
+/// a step takes the first of them, since it must end well within a lease.
+const CONNECTED_BUDGETS_MAX: usize = 4;
 
 /// The orders of a list that go into one step.
 #[derive(Default)]
@@ -49,7 +51,8 @@ impl Tally<'_> {
     fn add(&mut self, asked: Pseudonym) -> Work {
         let links = &self.entry.links;
         // Only numbers can lead one identifier of a person further than another.
-        if self.reached.contains(&asked) && !links.may_have_numbers() {
+        let was_reached = self.reached.contains(&asked);
+        if was_reached && !links.may_have_numbers() {
             return 0;
         }
         let read_before = self.identities.pairs_read();
@@ -57,22 +60,29 @@ impl Tally<'_> {
         let person = BTreeSet::from_iter(ways.into_iter().flatten().chain([asked]));
         let mut work = (self.identities.pairs_read() - read_before) / PAIRS_READ;
         let news = person.iter().filter(|&&id| self.reached.insert(id)).count();
-        if news > 0 {
-            // Each chart with one of the person's numbers is looked at, for a draft.
-            work += (news + self.entry.carriers_around(&person)) * LINKED_WORK;
+        if was_reached {
+            // The order that took it along has counted its person's pairs and carriers.
+            work += news * (LINKED_WORK + PAIR_WORK);
+        } else {
+            // Each chart with one of a new person's numbers is looked at, for a draft.
+            let carriers = match self.entry.is_erased(asked) {
+                true => 0,
+                false => self.entry.carriers_around(&person),
+            };
+            work += (news + carriers) * LINKED_WORK;
             work += links.links_among(person.into_iter()) * PAIR_WORK;
         }
         work
     }
 
-    /// The identifiers that links and numbers connect with `asked`, unless they were found before. Without
+    /// About `count` of the identifiers that links and numbers connect with `asked`, unless they were found before. Without
     /// numbers, an erasure has no bearing on whom a later one reaches.
-    fn around(&mut self, asked: Pseudonym) -> Vec<Pseudonym> {
+    fn around(&mut self, asked: Pseudonym, count: usize) -> Vec<Pseudonym> {
         let links = &self.entry.links;
         let is_new = links.may_have_numbers() && self.searched.insert(asked);
         let (mut found, mut next) = (Vec::from_iter(is_new.then_some(asked)), 0);
-        while let Some(&from) = found.get(next).filter(|_| found.len() < AROUND_MAX) {
-            let others = links.neighbours(from).take(AROUND_MAX);
+        while let Some(&from) = found.get(next).filter(|_| found.len() < count) {
+            let others = links.neighbours(from).take(count);
             found.extend(others.filter(|&id| self.searched.insert(id)));
             next += 1;
         }
@@ -81,8 +91,14 @@ impl Tally<'_> {
 }
 
 impl EntryBuilder<'_> {
-    /// As many of `orders` as are no more work than `limit`, and at least one.
-    pub(super) fn portion_of(&self, orders: &[ErasureOrder], limit: Work) -> Portion {
+    /// As many of `orders` as are no more work than `limit`, and at least one. Only if the step `may_exceed` that
+    /// limit is a portion of more work fit to be taken.
+    pub(super) fn portion_of(
+        &self,
+        orders: &[ErasureOrder],
+        limit: Work,
+        may_exceed: bool,
+    ) -> Portion {
         let mut tally = Tally {
             entry: self,
             identities: self.identities(),
@@ -104,16 +120,24 @@ impl EntryBuilder<'_> {
             }
             let (mut work, mut later) = (least_work_of_order(order), Vec::new());
             if are_linked[place] {
-                let around = tally.around(order.pseudonym);
-                work += around.len() + tally.add(order.pseudonym);
-                let place_of = |id| {
-                    places
-                        .get_or_insert_with(|| places_in(orders))
-                        .get(id)
-                        .copied()
+                let room = match place == 0 && may_exceed {
+                    true => CONNECTED_BUDGETS_MAX * limit,
+                    false => limit.saturating_sub(portion.work),
                 };
-                for other in around.iter().filter_map(place_of).filter(|&it| it > place) {
-                    if work <= limit {
+                work += tally.add(order.pseudonym);
+                // An order for an identifier that an earlier step has erased reaches nobody.
+                if orders.len() > 1 && !self.is_erased(order.pseudonym) {
+                    let around = tally.around(order.pseudonym, CALL_PATIENTS_MAX.min(room + 1));
+                    work += around.len();
+                    let new = around.iter().filter(|&&id| !self.is_erased(id));
+                    let others = new.filter_map(|id| {
+                        let places = places.get_or_insert_with(|| places_in(orders));
+                        places.get(id).copied().filter(|&other| other > place)
+                    });
+                    for other in others.sorted() {
+                        if work > room {
+                            break;
+                        }
                         let order = &orders[other];
                         work += least_work_of_order(order) + tally.add(order.pseudonym);
                         later.push(other);

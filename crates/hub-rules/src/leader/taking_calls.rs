@@ -324,7 +324,8 @@ fn measure(entry: &EntryBuilder, waiting: &mut Waiting, round: &Round) -> Option
                 Lane::Short => budget.short_call,
                 _ => budget.step,
             };
-            let portion = portion.insert(entry.portion_of(orders, limit));
+            let portion =
+                portion.insert(entry.portion_of(orders, limit, round.lane != Lane::Short));
             // A list that is cut is long, whatever its first portion is.
             portion.work.max(match portion.first < orders.len() {
                 true => budget.short_call + 1,

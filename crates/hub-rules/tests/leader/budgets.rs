@@ -2,7 +2,8 @@
 
 use tamsin_protocol::*;
 
-use crate::links::{change, linked};
+use crate::charts::{UNSTATED, assertion};
+use crate::links::{by_somebody, change, linked};
 use crate::list_receipts::patients;
 use crate::script::*;
 use crate::turns::send;
@@ -58,6 +59,46 @@ fn no_step_makes_many_receipts_for_widely_linked_patients_nor_does_a_repeat() {
     }
     let erased = script.hub.state().erasures().all().len();
     assert_eq!(erased, 40 * PERSON_IDENTIFIERS_MAX);
+}
+
+/// Each chart at the first hospital has a placeholder, and a link to a number that a chart at the second carries.
+#[test]
+fn a_placeholder_on_many_charts_does_not_part_the_orders_of_a_list() {
+    const CHARTS: usize = 100;
+    let all = patients(0..3 * CHARTS + 1);
+    let (placeholder, [own, numbers, others]) = (
+        all[0],
+        [0, 1, 2].map(|it| &all[1 + it * CHARTS..][..CHARTS]),
+    );
+    for list in [[own, numbers].concat(), [numbers, own].concat()] {
+        let mut script = Script::founded(3);
+        for place in 0..CHARTS {
+            for (tens, chart, number) in [
+                (10, own[place], placeholder),
+                (20, others[place], numbers[place]),
+            ] {
+                let mut said = assertion(
+                    tens,
+                    if tens == 10 { UNSTATED } else { 50 },
+                    &[1],
+                    Relation::Number,
+                );
+                said.chart.identifier.pseudonym = chart;
+                said.others[0].identifier.pseudonym = number;
+                let change = LinkChange::new(Tag::default(), LinkAction::Assert(vec![said]));
+                linked(script.call(u16::from(tens / 10), Call::Link(change)));
+            }
+            let ends = [(own[place], Tag([1; 6])), (numbers[place], Tag::default())];
+            let ends = ends.map(|(pseudonym, system)| Identifier { pseudonym, system });
+            linked(script.call(1, by_somebody(LinkAction::Add(vec![ends.to_vec()]))));
+        }
+        let previews = script.hub.state().previews(numbers);
+        let shown = previews.iter().flat_map(|preview| &preview.linked);
+        let shown = Vec::from_iter(shown.map(|(each, _)| each.pseudonym));
+        assert!(others.iter().all(|id| shown.contains(id)));
+        assert_eq!(erase_all(&mut script, 1, list), 1);
+        assert!(others.iter().all(|&id| script.status(id).is_some()));
+    }
 }
 
 #[test]
