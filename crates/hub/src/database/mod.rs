@@ -2,12 +2,14 @@
 //! a start need not replay them.
 //!
 //! All of it follows from the ledger. A database that is damaged, has another format, or was made from
-//! a history that the ledger does not have is emptied. It is then [copied](mod@copy) from another hub,
+//! a history that the ledger does not have is emptied. It is then [copied](copying) from another hub,
 //! or the ledger is replayed from its start.
 
 mod checksums;
-mod copy;
+mod copying;
 mod engine;
+mod lending;
+mod root;
 mod schedule;
 mod snapshot;
 #[cfg(test)]
@@ -19,30 +21,16 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
-use copy::Lender;
-pub(crate) use copy::copy;
+pub(crate) use copying::copy;
 pub(crate) use engine::Duty;
 use engine::Engine;
+use lending::Lender;
+use root::{FORMAT, Header, ROOT_KEY, read_root};
 use schedule::Schedule;
-use serde::{Deserialize, Serialize};
 use tamsin_ledger::{Fingerprint, Ledger};
 use tamsin_state::State;
-use tamsin_tables::{Snapshot, TableId, Tables};
+use tamsin_tables::{TableId, Tables};
 use tokio::task::JoinSet;
-
-/// To be raised with any change to what [`State`] holds, or to what old entries add up to. Every hub
-/// then replays its whole ledger once, so a release that changes neither leaves it alone.
-const FORMAT: u32 = 21;
-/// The key of the row that has the [`Header`], and after it all of the state that is not in a table.
-const ROOT_KEY: [u8; 4] = [0; 4];
-
-#[derive(Serialize, Deserialize)]
-struct Header {
-    format: u32,
-    /// Of the ledger, up to the state's log index.
-    fingerprint: Fingerprint,
-    last_table: TableId,
-}
 
 /// A state that was found on disk. It must not be used unless the ledger has the very entries that it
 /// was made from.
@@ -80,21 +68,6 @@ impl StoredState {
             engine,
         }))
     }
-}
-
-/// The header, and the state without the rows of its tables.
-fn read_root(snapshot: &dyn Snapshot) -> io::Result<Option<(Header, State)>> {
-    let Some(root) = snapshot.get(&ROOT_KEY)? else {
-        return Ok(None);
-    };
-    let (header, rest) = postcard::take_from_bytes::<Header>(&root).map_err(io::Error::other)?;
-    if header.format != FORMAT {
-        let found = header.format;
-        let reason = format!("it has format {found}, and this release reads format {FORMAT}");
-        return Err(io::Error::other(reason));
-    }
-    let state = postcard::from_bytes(rest).map_err(io::Error::other)?;
-    Ok(Some((header, state)))
 }
 
 fn folder(data_dir: &Path) -> PathBuf {

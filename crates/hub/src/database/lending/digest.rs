@@ -18,18 +18,18 @@ use tamsin_protocol::LogIndex;
 use tamsin_tables::TableId;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
-use crate::database::read_root;
+use crate::database::root::read_root;
 use crate::database::snapshot::TreeSnapshot;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Digest {
+pub(in crate::database) struct Digest {
     pub log_index: LogIndex,
     pub fingerprint: Fingerprint,
     sum: u128,
 }
 
 /// Reads all of `rows` on so many `threads`, unless it `is_given_up` meanwhile.
-pub(super) fn digest(
+pub(in crate::database) fn digest(
     rows: &TreeSnapshot,
     threads: usize,
     is_given_up: &AtomicBool,

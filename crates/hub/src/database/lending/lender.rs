@@ -12,9 +12,10 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::digest::{Digest, digest};
-use super::{Offer, Wish, files, on_disk};
+use super::exchange::{Offer, Wish, on_disk};
+use super::files;
 use crate::database::engine::{Commit, Viewer};
-use crate::database::{FORMAT, read_root};
+use crate::database::root::{FORMAT, read_root};
 
 /// This hub may be leading, so a digest leaves it most of its cores.
 const DIGEST_THREADS: usize = 2;

@@ -14,7 +14,7 @@ use tamsin_ledger::Conversation;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 
-use super::on_disk;
+use super::exchange::on_disk;
 use crate::database::engine::Commit;
 
 const PIECE_BYTES: u64 = if cfg!(test) { 1 << 10 } else { 1 << 20 };
@@ -38,7 +38,7 @@ enum Piece {
     },
 }
 
-pub(super) async fn send(commit: &Commit, to: &mut Conversation) -> io::Result<()> {
+pub(in crate::database) async fn send(commit: &Commit, to: &mut Conversation) -> io::Result<()> {
     for table in commit.rows.files() {
         to.send(&Piece::Begin(table.id())).await?;
         let (file, length) = on_disk(move || {
@@ -58,7 +58,10 @@ pub(super) async fn send(commit: &Commit, to: &mut Conversation) -> io::Result<(
 }
 
 /// Stores the files durably in `folder`. Whoever opens them compares their checksums.
-pub(super) async fn receive(from: &mut Conversation, folder: PathBuf) -> io::Result<()> {
+pub(in crate::database) async fn receive(
+    from: &mut Conversation,
+    folder: PathBuf,
+) -> io::Result<()> {
     let tables = folder.join(TABLES_FOLDER);
     tokio::fs::create_dir_all(&tables).await?;
     let (mut file, mut syncs) = (None::<Arc<File>>, JoinSet::new());
@@ -105,7 +108,7 @@ pub(super) async fn receive(from: &mut Conversation, folder: PathBuf) -> io::Res
 }
 
 /// Moves a closed database into a folder that has none. It counts there only once it is whole.
-pub(super) fn move_all(from: &Path, to: &Path) -> io::Result<()> {
+pub(in crate::database) fn move_all(from: &Path, to: &Path) -> io::Result<()> {
     for entry in fs::read_dir(from)? {
         let name = entry?.file_name();
         if name != CURRENT_VERSION_FILE {

@@ -3,16 +3,13 @@
 //! One missing row of a roster could complete an erasure early, so a copy counts only if a second hub
 //! has the very same state:
 //!
-//! 1. One hub sends the files of its last save. Another works out the [digest] of a save of its own,
+//! 1. One hub sends the files of its last save. Another works out the [digest()] of a save of its own,
 //!    which is at least as new.
 //! 2. This hub applies the entries between the two saves to the copy, and works out the digest of that.
 //! 3. Only if the digests are equal does the copy leave its own folder, and become this hub's database.
 //!
 //! After any failure the hub replays its ledger instead. See journal/decisions/catching-up.md.
 
-mod digest;
-mod files;
-mod lending;
 #[cfg(test)]
 mod tests;
 
@@ -22,18 +19,19 @@ use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
-use serde::{Deserialize, Serialize};
 use tamsin_ledger::{Conversation, Ledger};
 use tamsin_protocol::{Entry, LogIndex};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::engine::empty;
+use super::lending::digest::{Digest, digest};
+use super::lending::exchange::{Offer, Wish, on_disk};
+use super::lending::files;
+use super::root::FORMAT;
 use super::snapshot::Folder;
-use super::{Database, Duty, FORMAT, StoredState, folder};
+use super::{Database, Duty, StoredState, folder};
 use crate::persisting::persist;
-use digest::{Digest, digest};
-pub(super) use lending::Lender;
 
 /// A smaller database is rebuilt within seconds, and with no need of other hubs.
 const BYTES_MIN: u64 = if cfg!(test) { 0 } else { 16 << 20 };
@@ -44,22 +42,6 @@ const OFFER_PATIENCE: Duration = Duration::from_secs(3);
 /// How long the ledger may answer that it is shorter than another hub's state. A read can be stale.
 const STALE_MAX: Duration = Duration::from_secs(10);
 const STALE_POLL: Duration = Duration::from_millis(50);
-
-/// What a hub that is called says first. One that has no database to offer hangs up.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct Offer {
-    format: u32,
-    log_index: LogIndex,
-    bytes: u64,
-}
-
-#[derive(Serialize, Deserialize)]
-enum Wish {
-    /// The files that were offered.
-    Files,
-    /// A digest at this log index or later. The answers are empty until it is ready.
-    Digest { from: LogIndex },
-}
 
 /// Replaces the database under `data_dir` with a copy, if two of the hubs in `calls` offer a large one.
 /// The first of them sends it.
@@ -191,10 +173,4 @@ fn digest_at(ledger: &Arc<dyn Ledger>, draft: &Path, log_index: LogIndex) -> io:
     let threads = thread::available_parallelism().map_or(1, usize::from);
     let rows = engine.viewer().newest()?.rows;
     digest(&rows, threads.min(8), &AtomicBool::new(false))
-}
-
-async fn on_disk<T: Send + 'static>(
-    work: impl FnOnce() -> io::Result<T> + Send + 'static,
-) -> io::Result<T> {
-    tokio::task::spawn_blocking(work).await?
 }
