@@ -61,7 +61,7 @@ The second and the fifth row also have the other changes of that day, among them
 - **Smaller steps would have changed who is erased.** Of two orders for one person, the second may reach further, but only within the same step. So a step also takes the later orders that share links or numbers with its own, and the site sends all of the rest each time.
   The existing cases of that rule passed without this, and the test needed a new one.
 - **That rule first stopped at the budget, in the middle of such a group.** An outside test had 60 charts share a placeholder number. Its list of 120 ids then left 56 previewed charts in drafts, which dbdcff31 had erased.
-  Now a group stays whole for up to four budgets, and beyond that keeps the list's order. An order for an id that is erased already brings no others along. `a_placeholder_on_many_charts_does_not_part_the_orders_of_a_list` shows it.
+  Now a group stays whole for up to four budgets, and beyond that keeps the list's order, and each order with those for whom it takes along. That also mends longer lists of that kind, on which dbdcff31 failed too. An order for an id that is erased already brings no others along. `a_placeholder_on_many_charts_does_not_part_the_orders_of_a_list` shows it.
 - Ties went to the lowest site number at first, which cost the last hospitals some of their turns.
 
 ## The simulator
@@ -74,5 +74,5 @@ That check counts requests, and not rows or receipts. Scripted tests count those
 1. **A step is far from the aim of 100 ms.** A plain list of 50,000 takes 0.07 s to build and 0.2 s to apply. It stays one entry, because each further one costs a round of bases.
 2. **A step of 1,630 persons with charts took 1 to 1.6 s** on the busy machine. A quarter of the hub's samples were in counting its work, which finds each order's reach a first time. That could run on eight threads.
 3. **A linked list now takes more steps,** and each costs a round trip, the rest of the list on the line, and new bases. 50,000 numbers that are all on two charts take about 30. We have not timed that at 400 hospitals.
-4. A group of connected orders that is over four budgets is still cut, and its later orders may then leave drafts. A fence has no budget. One that covered several lists took about a second to apply.
+4. A group of connected orders that is over four budgets is still cut, and its later orders are judged after the earlier ones' erasures. A fence has no budget. One that covered several lists took about a second to apply.
 5. A list that is sent again after a 503 begins at its first order, and its repeats are as much work as before.

@@ -47,32 +47,32 @@ struct Tally<'a> {
 }
 
 impl Tally<'_> {
-    /// What an order for `asked` adds.
-    fn add(&mut self, asked: Pseudonym) -> Work {
+    /// What an order for `asked` adds, and the identifiers that it is the first to reach.
+    fn add(&mut self, asked: Pseudonym) -> (Work, Vec<Pseudonym>) {
         let links = &self.entry.links;
         // Only numbers can lead one identifier of a person further than another.
         let was_reached = self.reached.contains(&asked);
         if was_reached && !links.may_have_numbers() {
-            return 0;
+            return (0, Vec::new());
         }
         let read_before = self.identities.pairs_read();
         let ways = self.identities.reach(asked).ways_from(asked, |_| true);
         let person = BTreeSet::from_iter(ways.into_iter().flatten().chain([asked]));
         let mut work = (self.identities.pairs_read() - read_before) / PAIRS_READ;
-        let news = person.iter().filter(|&&id| self.reached.insert(id)).count();
+        let news = Vec::from_iter(person.iter().copied().filter(|&id| self.reached.insert(id)));
         if was_reached {
             // The order that took it along has counted its person's pairs and carriers.
-            work += news * (LINKED_WORK + PAIR_WORK);
+            work += news.len() * (LINKED_WORK + PAIR_WORK);
         } else {
             // Each chart with one of a new person's numbers is looked at, for a draft.
             let carriers = match self.entry.is_erased(asked) {
                 true => 0,
                 false => self.entry.carriers_around(&person),
             };
-            work += (news + carriers) * LINKED_WORK;
+            work += (news.len() + carriers) * LINKED_WORK;
             work += links.links_among(person.into_iter()) * PAIR_WORK;
         }
-        work
+        (work, news)
     }
 
     /// About `count` of the identifiers that links and numbers connect with `asked`, unless they were found before. Without
@@ -118,29 +118,38 @@ impl EntryBuilder<'_> {
                 portion.first += 1;
                 continue;
             }
-            let (mut work, mut later) = (least_work_of_order(order), Vec::new());
+            let (mut work, mut later) = (least_work_of_order(order), BTreeSet::new());
             if are_linked[place] {
                 let room = match place == 0 && may_exceed {
                     true => CONNECTED_BUDGETS_MAX * limit,
                     false => limit.saturating_sub(portion.work),
                 };
-                work += tally.add(order.pseudonym);
+                let (more, taken_along) = tally.add(order.pseudonym);
+                work += more;
                 // An order for an identifier that an earlier step has erased reaches nobody.
-                if orders.len() > 1 && !self.is_erased(order.pseudonym) {
+                if orders.len() > 1
+                    && self.links.may_have_numbers()
+                    && !self.is_erased(order.pseudonym)
+                {
                     let around = tally.around(order.pseudonym, CALL_PATIENTS_MAX.min(room + 1));
                     work += around.len();
-                    let new = around.iter().filter(|&&id| !self.is_erased(id));
-                    let others = new.filter_map(|id| {
-                        let places = places.get_or_insert_with(|| places_in(orders));
-                        places.get(id).copied().filter(|&other| other > place)
-                    });
-                    for other in others.sorted() {
-                        if work > room {
-                            break;
+                    let places = places.get_or_insert_with(|| places_in(orders));
+                    let orders_for = |ids: Vec<Pseudonym>| {
+                        let new = ids.into_iter().filter(|&id| !self.is_erased(id));
+                        let others = new.filter_map(|id| places.get(&id).copied());
+                        others.filter(|&other| other > place).sorted()
+                    };
+                    // Even a group that is cut parts no order from those for whom it takes along.
+                    let (mut due, mut others) =
+                        (orders_for(taken_along).collect_vec(), orders_for(around));
+                    while let Some(other) = (due.pop().filter(|_| work <= room + limit))
+                        .or_else(|| others.next().filter(|_| work <= room))
+                    {
+                        if !portion.later.contains(&other) && later.insert(other) {
+                            let (more, taken_along) = tally.add(orders[other].pseudonym);
+                            work += least_work_of_order(&orders[other]) + more;
+                            due.extend(orders_for(taken_along));
                         }
-                        let order = &orders[other];
-                        work += least_work_of_order(order) + tally.add(order.pseudonym);
-                        later.push(other);
                     }
                 }
             }

@@ -64,7 +64,8 @@ fn no_step_makes_many_receipts_for_widely_linked_patients_nor_does_a_repeat() {
 /// Each chart at the first hospital has a placeholder, and a link to a number that a chart at the second carries.
 #[test]
 fn a_placeholder_on_many_charts_does_not_part_the_orders_of_a_list() {
-    const CHARTS: usize = 100;
+    // They are too much work for one step.
+    const CHARTS: usize = 160;
     let all = patients(0..3 * CHARTS + 1);
     let (placeholder, [own, numbers, others]) = (
         all[0],
@@ -96,7 +97,7 @@ fn a_placeholder_on_many_charts_does_not_part_the_orders_of_a_list() {
         let shown = previews.iter().flat_map(|preview| &preview.linked);
         let shown = Vec::from_iter(shown.map(|(each, _)| each.pseudonym));
         assert!(others.iter().all(|id| shown.contains(id)));
-        assert_eq!(erase_all(&mut script, 1, list), 1);
+        assert!((2..20).contains(&erase_all(&mut script, 1, list)));
         assert!(others.iter().all(|&id| script.status(id).is_some()));
     }
 }
