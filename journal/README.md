@@ -37,6 +37,24 @@ Accuracy is in points of AUROC. Each figure is of the commit and the machine tha
 A figure is of the commit named beside it, and [the benchmarks](../docs/benchmarks.md) have the current ones. [The changelog](../CHANGELOG.md) says what each release was.
 "The starting design" is the sketch that we had before any code, and F is the cost of one full retrain. The pages use today's names, but quote commands as they were run; [the words](the-words.md) translates the older ones.
 
+### Ten national storms in a row
+
+[Where the storms stand](measurements/where-the-storms-stand.md) has the present table, and what stands in the way. [The outside tests](reviews/outside-tests-of-the-faster-storm.md) has what they found, and every check.
+
+- [What did the work on storms gain?](measurements/what-the-work-on-storms-gained.md)
+- [Where does the time of ten national storms in a row go?](measurements/ten-storms-in-a-row.md)
+- [Where does the time of ten national storms go after the first changes?](measurements/ten-storms-after-the-first-changes.md)
+- [Whose call does the leader take next, and how much in one step?](decisions/the-leaders-turns-and-budgets.md)
+- [Applying a storm beside its writes](decisions/applying-a-storm.md)
+- [When should a storm's bases cross the lines?](decisions/collecting-bases-ahead.md)
+- [How does a keeper get a step without its pseudonym?](decisions/each-pseudonym-once.md)
+- [What must the site that takes a list do before its call leaves, and before its 202?](decisions/the-askers-share-of-a-storm.md)
+- [How many round trips does a large entry need?](decisions/a-large-entry-in-one-request.md)
+- [Why does a lost ledger take so long to come back?](decisions/taking-a-million-erasures-back.md)
+- [How does a hub catch up, when it is emptied or has fallen behind?](decisions/catching-up.md)
+- [How does a site start quickly after a million requests?](decisions/a-sites-start.md)
+- [Most of a network's units do nothing](decisions/most-units-do-nothing.md)
+
 ### Mending the wrong answers of 0718e156
 
 [The outside tests of 0718e156](reviews/outside-tests-of-0718e156.md) has what each pass found, what is open, and every check.

@@ -61,6 +61,7 @@ These are among the [known issues](../../README.md#known-issues) and the [limits
 - [A corrected number kept a stranger's stay out](corrected_number_keeps_a_strangers_stay_out.md)
 - [A correction to no result left the wrong value](correction_to_no_result_leaves_the_wrong_value.md)
 - [A count at the end of a list erased a stranger](count_at_the_end_of_a_list_erases_a_stranger.md)
+- [A list that was cut left charts which its preview had shown](cut_list_spares_a_previewed_chart.md)
 - [`--dismiss` dropped an erasure whose certificate the trail showed](dismiss_drops_an_erasure_whose_certificate_the_trail_shows.md)
 - [A dismissed line halted everybody at the next restore](dismissed_line_halts_everybody_at_the_next_restore.md)
 - [A doubled file hid a missing one](doubled_file_hides_a_missing_one.md)
@@ -92,6 +93,7 @@ These are among the [known issues](../../README.md#known-issues) and the [limits
 - [Clients that followed a list killed the site](followers_of_a_list_kill_the_site.md)
 - [A forgotten constraint let lactate lower the risk](forgotten_constraint_lets_lactate_lower_the_risk.md)
 - [A forked Python client got another patient's risk](forked_python_client_gets_another_patients_risk.md)
+- [An etcd that had reached its quota never took a write again](full_etcd_never_recovers.md)
 - [A full export that listed a deletion asked for the full export](full_export_with_a_deletion_asks_for_the_full_export.md)
 - [A half-restored hub started with an empty ledger](half_restored_hub_starts_with_an_empty_ledger.md)
 - [A holder that a draft brought in after the purge got no addendum](holder_between_purge_and_completion_gets_no_addendum.md)
@@ -104,6 +106,7 @@ These are among the [known issues](../../README.md#known-issues) and the [limits
 - [`--keep` deleted the good backup of a site whose disk had gone back](keep_deletes_the_good_backup_of_a_site_that_went_back.md)
 - [`--keep` never deleted the backups of a removed hospital that had been restored](keep_never_deletes_a_restored_removed_hospitals_backups.md)
 - [`--keep` never deleted an earlier release's backups of records](keep_never_deletes_the_last_releases_backups_of_records.md)
+- [A lagging hub said for a moment that it was ready](lagging_hub_says_for_a_moment_that_it_is_ready.md)
 - [A large frame with UUIDs took two rows under one key](large_frame_with_uuids_takes_two_rows_under_one_key.md)
 - [The last hospital with a sign answered seven points worse during one erasure](last_finder_answers_worse_during_one_erasure.md)
 - [A link that came after an erasure did not count against a carrier](late_link_does_not_count_against_a_carrier.md)
@@ -153,6 +156,7 @@ These are among the [known issues](../../README.md#known-issues) and the [limits
 - [A registry of national numbers shuts out other hospitals](registry_of_national_numbers_shuts_out_other_hospitals.md)
 - [A repeat that needed an approval reopened a cancelled draft](repeat_under_the_same_case_reopens_a_cancelled_draft.md)
 - [Requests were lost although a full mirror had their line](request_is_lost_though_a_full_mirror_has_its_line.md)
+- [A request lost its asker once a fast clock was put right](request_loses_its_asker_once_a_fast_clock_is_put_right.md)
 - [A restarted site without records said that it was ready for a candidate](restarted_empty_site_says_it_is_ready_for_a_candidate.md)
 - [A restore brought back the standby of an erased patient](restore_brings_back_a_standby_of_an_erased_patient.md)
 - [A restore of every node revived a lifted limit on age](restore_of_every_node_revives_a_lifted_limit_and_erases_stays.md)

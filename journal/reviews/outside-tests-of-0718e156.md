@@ -1,6 +1,6 @@
 # What did outside tests find in 0718e156, and in the fixes after it?
 
-Outside tests found about 90 bugs in 0718e156, most of them with no fault at all. We took the wrong answers first: the forked client, persons, members, backups, exports and proofs. Overload and speed come next.
+Outside tests found about 90 bugs in 0718e156, most of them with no fault at all. We took the wrong answers first: the forked client, persons, members, backups, exports and proofs. [Overload and speed](outside-tests-of-the-faster-storm.md) came next, and the tables here show what was open before that.
 [The known issues](../../README.md#known-issues) list what is open.
 
 ## How many each pass found
@@ -72,7 +72,7 @@ The last pass reran twelve earlier finds, and tried backups, stays and the trail
 | The outside tests' scripts for persons, members, backups, exports, cards, proofs and clients | 514edaf0 | 68 of 69 pass. The other waits for a webhook's pauses to pass 59 s after a hang, which they no longer do. |
 | `.ci/run` | 514edaf0 | Five tests failed. Three runs of chaos met members without sepsis, which their judge did not know. One showed that a fix had silenced the standby of an emptied site, so we took it back. One showed that the fix of a removed site's metrics was incomplete. |
 | The promise check with all its faults: `ridge` with seed 81101, and `trees` with seed 91002 | 514edaf0 | By today's judges, only promise 80 broke. 2,959 refusals followed an emptied disk, which was the fix that we took back. In the run with `trees`, 884 more followed a copied disk during `overlap-processes`, and are not traced. |
-| `.ci/run` | dcc4bbc6 | One test failed, on [an open bug](../bugs/lagging_hub_says_for_a_moment_that_it_is_ready.md). |
+| `.ci/run` | dcc4bbc6 | One test failed, on [a bug that is now fixed](../bugs/lagging_hub_says_for_a_moment_that_it_is_ready.md). |
 
 We did not run chaos at full size, new seeds of the simulator, the planted bugs, or the 30 repeats of each test on a busy machine.
 

@@ -1,0 +1,57 @@
+# What did outside tests find in the work on storms?
+
+The work after dbdcff31 changed the leader's queue, the way it applies an entry, the keepers' pages, the round of bases, the asking site, `mlp` and the way a hub catches up. [Where the storms stand](../measurements/where-the-storms-stand.md) has what it gained.
+
+## How many each pass found
+
+Each pass was made by a tester who had not written the code, and took 15 to 25 minutes.
+
+| pass | finds | bred by a fix | what they were |
+|---|---|---|---|
+| Three fixes of wrong answers | 5 | 2 | [A misdated chart](../bugs/chart_dated_by_a_fast_clock_bars_its_correction_and_erases_a_stranger.md), [a repeat's case](../bugs/export_gives_a_lost_request_the_case_of_its_repeat.md), [a lost asker](../bugs/request_loses_its_asker_once_a_fast_clock_is_put_right.md) and [a copied standby](../bugs/snapshot_or_emptied_copy_brings_back_an_erased_patients_standby.md). All are mended. |
+| Keepers, recovery, applying and catching up | 0 | 0 | |
+| The leader's queue, and the asking site | 1 | 1 | [A list that was cut](../bugs/cut_list_spares_a_previewed_chart.md). It is mended. |
+| Rounds, leases and training | 1 | 0, but a fix had claimed to cover it | [A line that drops for longer](../bugs/running_site_on_a_flapping_line_refuses_most_predictions.md). It is mended. |
+LASTPASS
+
+## What held
+
+- About 20 lost or rolled-back ledgers, with up to 204,000 erasures, lost no request and changed no time. Some had wiped keepers, failing writes, kills in the recovery, or copies that 0718e156 had written.
+- Eight emptied hubs, of which some lost a peer or were killed in mid-copy, later led and answered rightly.
+- 311 lists beside loads, links and followers kept their counts, askers and cases under kills, pauses and six disks that were lost just after a 202.
+- In four runs with rounds, faults, an admission and a removal, every hospital reached the checkpoints of a twin without faults.
+- Eleven settings of the learners gave the bits of 0718e156, also from its checkpoints.
+
+## The checks
+
+| check | commit | result |
+|---|---|---|
+| The Rust and Python tests, under a load of 150 to 290 | 03b4aa3e | Six of 3,397 failed: two on links, and one each on a generated page, a circle of imports, a test that its author had since rewritten, and a count of a standby's files. The simulator was stopped after 10 of its 28 tests had passed. |
+| `.ci/run` | 5560c2d4 | Three failed. The simulator's seed 100000021 showed that lists which wait for the keepers had slowed a recovery, which 285bddff mends. The others were a circle of imports, and a test of etcd's trimming that raced with its timer. |
+CHECKS
+
+## The tests that changed
+
+| test | the second reading |
+|---|---|
+| Eight scripts of overload, which tests that count steps had replaced | Those tests are weaker, so the scripts are back in `tests/known_bugs/fixed/overload/`. They run only on demand. |
+| The leader's test of late links in large persons | It is weaker, since small steps no longer come near its bound of 5.5 MB. |
+| The simulator's new check of budgets | It counts only requests, and bites only in the scenarios with a tight budget. |
+| The pace of etcd's parts | The new tests allow one request of 27 parts on a link that has just narrowed, where 16 parts were the most. |
+| `mlp`'s test of resumed training | It now steps one weight, and not a network. |
+| The leader's test of shelves | Its single erasure now has one holder, and had a hundred. |
+| A lagging hub's readiness | It is stricter, since an expected failure is an assertion again. |
+TESTS
+
+The progress of a recovery in the status, and the reason that names a busy leader, have no test. Many new tests were written after their change, and were not seen to fail.
+
+## Leads that nobody has followed
+
+- A request of 27 parts on a link between hubs that has really narrowed.
+- The hub warns that healthy sites are not keeping up during a long recovery.
+- `hubs_voting` moved between 1 and 3 throughout a load of 58M patients.
+- A removed hospital that asks the shelf of a hub which is cut off.
+- No planted bug covers a site that keeps collected bases without a lease.
+- A lost ledger between two portions of a list, and power losses with the new pages.
+- `sites_memory_grows_with_every_erasure` measured 30 to 68 bytes against its limit of 80, so it could fail by chance.
+- A chart's wrong time can still be hidden if the hub's clock had been fast too.
