@@ -7,7 +7,7 @@ At 400 hospitals, 60M identifiers and 4M standing requests, what does a dead lea
 One machine of 32 cores cannot say, [for the same reasons as before](ten-storms-in-a-row.md).
 
 **The answer, at 3091a821.** The slowest of ten took **2.08 s and the median 1.87, against a limit of 1.0 s.** With the sites confined to half their cores, they took 2.09 and 1.71. Of these twenty storms, 15 ended within the aim of 2 s.
-No prediction was refused while there was a ledger, and no patient was lost or wrongly kept. **A dead leader still costs 4 to 5 s more,** for two reasons that are new.
+Until we took the ledger away, no prediction was refused, and no patient was lost or wrongly kept. **A dead leader still costs 4 to 5 s more,** for two reasons that are new.
 **A lost ledger was not back after 8 minutes,** because 60M identifiers must be written again twice, one entry at a time.
 
 | | aim | dbdcff31 | 03b4aa3e | now | |
