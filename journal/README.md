@@ -9,7 +9,7 @@ The journal says why Tamsin is built as it is. Each page has a problem, the opti
 | [reviews/](reviews/README.md) | Independent tests and second readings, and which targets were met or missed. |
 | [bugs/](bugs/README.md) | One page for each bug: how it showed, its cause, the fix and its test. |
 
-[Where the release stands](reviews/where-the-release-stands.md) has each target of 0.2.0, met or missed, with the present bottleneck. [The latest outside tests](reviews/outside-tests-of-0718e156.md) say which bugs are open.
+[Where the storms stand](measurements/where-the-storms-stand.md) has the present speed and its bottleneck. [The latest outside tests](reviews/outside-tests-of-the-faster-storm.md) and [those before them](reviews/outside-tests-of-0718e156.md) say what was found, and which leads are left.
 
 ## The decisions that shaped the system
 
@@ -30,6 +30,7 @@ Accuracy is in points of AUROC. Each figure is of the commit and the machine tha
 | [Does a fence wait for the new model's bytes?](decisions/members-travel-apart.md) | No. A version only lists its members, and sites fetch them afterwards. | One message with every member, which we had patched four times. | A regional storm was fenced in 1.7 s with no refusal, against 17 to 19 s and 192 refusals. The change alone gave 8.0 s on an overloaded machine. | Yes. Without a base it still took 22 s. The fence does wait for every base, which [the other hubs now carry](decisions/the-round-of-bases.md). |
 | [Where does a hub keep 60 million patients?](decisions/a-hubs-database.md) | In an embedded LSM tree that can be rebuilt from the ledger. | All in memory; or redb, SQLite or fjall. | Memory would have taken 24 GB. With the database, 10M identifiers took 1.2 to 1.8 GB, and a restart about 4 s. | Yes. A run of 60M had not finished when that page was written. |
 | [How does a list of 50,000 travel?](decisions/a-list-in-one-call.md) | In one call, with one receipt for 64 requests. | Ten calls of 5,000, with a receipt for each request. | A regional storm took 4.0 to 4.3 s, against 6.7 to 6.9 s. | Yes, but it missed the aim of 1.5 s, and loads beside it waited twice as long. |
+| [When do a storm's bases cross the lines?](decisions/collecting-bases-ahead.md) | While the holders still work, from all three hubs, for one version. | After the version, in turns that the leader gives out. | At 400 hospitals they take 0.5 s, where their limit is 0.43. | Yes. |
 | [How are trees erased?](decisions/trees-from-counted-bits.md) | They are trained again from nothing, by counting bits. | Resuming from the first tree that changes; or LightGBM in a worker. | After 160 erasures, 0 to 5 of 400 trees survived. Ours train in 0.3 s, at least four times as fast as LightGBM at the same accuracy. | Yes. Their default weight can cost 0.7 where they find nothing. |
 
 ## Decisions and measurements by topic
