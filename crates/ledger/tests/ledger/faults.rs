@@ -210,8 +210,10 @@ async fn etcd_is_trimmed_while_a_hub_is_down() {
     let (mut hubs, mut log) = (Hubs::with_members(3).await, Vec::new());
     hubs.stop(2).await;
     let began_at = Instant::now();
-    grow(&hubs, 0, &mut log, "missed", 100).await;
-    // etcd keeps what a minority lacks for nine seconds, and a busy machine can take longer to write it.
+    grow(&hubs, 0, &mut log, "missed first", 10).await;
+    assert_eq!(hubs.entries_in_etcd(), 10);
+    grow(&hubs, 0, &mut log, "missed", 90).await;
+    // etcd keeps what a minority lacks for nine seconds, and a busy machine can take longer to write all.
     let kept = hubs.entries_in_etcd();
     assert!(kept == 100 || began_at.elapsed() >= Duration::from_secs(9));
     until("etcd is trimmed", async || {
