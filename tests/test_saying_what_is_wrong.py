@@ -133,7 +133,8 @@ def test_a_full_etcd_is_named_in_its_own_words(federation: Callable[..., Federat
             eventually(is_full)
             causes = lambda: [line["error"] for line in logged(net, "hub-1", "cannot keep up")]
             is_right = lambda cause: "database space exceeded" in cause and "no quorum" not in cause
-            eventually(lambda: list(map(is_right, causes()[-3:])) == [True] * 3)
+            # The hubs make what room they can, so the other program goes on filling it.
+            eventually(lambda: is_full() and list(map(is_right, causes()[-3:])) == [True] * 3)
         finally:
             etcd.kill()
 

@@ -52,7 +52,7 @@ pub(super) async fn run(replica: Arc<Replica>) {
         trimmed_at: Instant::now(),
         safe_history: VecDeque::from([0; GRACE_TRIMS]),
     };
-    let mut complained_at = Instant::now();
+    let (mut complained_at, mut made_room_at) = (Instant::now(), None::<Instant>);
     loop {
         let round = upkeep.round().await;
         locked(&upkeep.replica.roll).count_voters(&upkeep.replica);
@@ -66,7 +66,10 @@ pub(super) async fn run(replica: Arc<Replica>) {
                 tracing::warn!(%error, "cannot keep up with the ledger");
                 complained_at = Instant::now();
             }
-            if quota::is_full(error) {
+            // An etcd that stays full would otherwise be defragmented without a pause.
+            if quota::is_full(error) && made_room_at.is_none_or(|at| at.elapsed() > COMPLAIN_EVERY)
+            {
+                made_room_at = Some(Instant::now());
                 tracing::warn!("etcd has reached its quota, so this hub makes room in it");
                 if let Err(error) = upkeep.replica.store.0.make_room().await {
                     tracing::warn!(%error, "cannot make room in etcd");
