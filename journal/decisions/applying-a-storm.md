@@ -38,7 +38,7 @@ If applying outlasts the write, the heartbeat goes on for as long as that thread
 
     cargo run --release -p tamsin-hub-rules --example storm 400 300000 50000 5
 
-These are milliseconds of one thread's own clock **on a busy machine,** where a miss of the cache costs more than on an idle one. The two sides of each row ran at the same time, and each is the median of five storms.
+These are milliseconds of one thread's own clock **on a busy machine,** where a miss of the cache costs more than on an idle one. The two sides of each row ran at the same time, and each is the median of five storms. The changes up to 7de1a68c were also [timed on an idle machine](../measurements/what-the-work-on-storms-gained.md#each-line-of-work-by-itself).
 
 | change | commit | figure | before | after |
 |---|---|---|---|---|

@@ -73,7 +73,18 @@ Each must precede the next or the attestation, so they stay. Two other things we
 
 ## On an idle machine
 
-**Our one comparison there failed.** Both commits were built into one target folder, so cargo took the first's programs for the second's, and all six runs were of dbdcff31. They show only how much one program varies on that machine, which has AVX2 and 32 cores.
+The machine had 32 cores and AVX2, and old and new took turns. The newer commit also has [the other work on storms](../measurements/what-the-work-on-storms-gained.md), but training fills the machine in these two. We did not time this page's changes one by one.
+
+| a storm of 5,000, in seconds | dbdcff31 | 7fcc2fd5 | aim |
+|---|---|---|---|
+| `--records 4M --learner mlp --interaction 0.75` | 13.96, 13.88, 7.95 | 5.70, 6.51, 7.45 | 5 |
+| the sites' processor time | 419, 416, 242 | 170, 170, 205 | |
+| `--learner mlp --shards 20 --slices 50` | 6.33, 6.63, 5.72 | 5.36, 5.35, 5.44 | 2.5 |
+| the sites' processor time | 198, 199, 182 | 173, 170, 171 | |
+
+Both aims are missed.
+
+**Our first comparison there failed.** Both commits were built into one target folder, so cargo took the first's programs for the second's, and all six runs were of dbdcff31. They show only how much one program varies on that machine, which has AVX2 and 32 cores.
 
 | dbdcff31, six runs | seconds |
 |---|---|
