@@ -61,6 +61,7 @@ These are among the [known issues](../../README.md#known-issues) and the [limits
 - [A corrected number kept a stranger's stay out](corrected_number_keeps_a_strangers_stay_out.md)
 - [A correction to no result left the wrong value](correction_to_no_result_leaves_the_wrong_value.md)
 - [A count at the end of a list erased a stranger](count_at_the_end_of_a_list_erases_a_stranger.md)
+- [An approval that was cut could be cancelled after it had erased](cut_approval_is_refused_after_it_has_erased.md)
 - [A list that was cut left charts which its preview had shown](cut_list_spares_a_previewed_chart.md)
 - [`--dismiss` dropped an erasure whose certificate the trail showed](dismiss_drops_an_erasure_whose_certificate_the_trail_shows.md)
 - [A dismissed line halted everybody at the next restore](dismissed_line_halts_everybody_at_the_next_restore.md)

@@ -91,7 +91,7 @@ impl Tally<'_> {
 }
 
 impl EntryBuilder<'_> {
-    /// As many of `orders` as are no more work than `limit`, and at least one. Only if the step `may_exceed` that
+    /// As many of `orders` as are no more work than `limit`, and at least one. An approval is never cut. Only if the step `may_exceed` that
     /// limit is a portion of more work fit to be taken.
     pub(super) fn portion_of(
         &self,
@@ -153,7 +153,8 @@ impl EntryBuilder<'_> {
                     }
                 }
             }
-            if place > 0 && portion.work + work > limit {
+            // The rest of an approval could be cancelled before the next step.
+            if place > 0 && order.approves.is_none() && portion.work + work > limit {
                 break;
             }
             portion.first += 1;
