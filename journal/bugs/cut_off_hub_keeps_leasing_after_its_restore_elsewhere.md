@@ -4,8 +4,10 @@
 
 **How it showed.** The only hub stood at one of five hospitals, and both were cut off. The other four started the hub's backup on another machine, which needed no `tamsin recover`. They reported an erasure of the first hospital's patient as `fenced`. Four leases later, that hospital still answered from the model that had seen the patient. With the old hub switched off, it did not.
 
-**The cause,** as read from the code. A leader renews the lease of a site that still holds one, without any keeper, so that predictions outlast an outage of the keepers (rule 2 in `crates/hub-rules/src/recovery/continuity.rs`). The restored hub assumes that every earlier lease ends within one lease. Each rule is sound only without the other. The runbooks tell the operator to switch the old machine off only where there are several hubs.
+**The cause.** A leader renews the lease of a site that still holds one, without any keeper, so that predictions outlast an outage of the keepers. The restored hub assumed that every earlier lease ends within one lease. Each rule is sound only without the other.
 
-**It is open.** No fix has been tried. A hub that knows itself to be a copy could withhold `fenced` while a holder is absent, until an operator states that the old hub is off. Or a lone hub could stop granting leases once it has heard under half of the hospitals for a lease, which would weaken promise 73.
+**The fix.** A hub notes the machine and the folder in which it runs. If it finds itself elsewhere with a ledger from a copy, it writes `Moved`, and no fence is written until each hospital has signed one of its heads, or an operator runs `tamsin recover --old-hubs-off`. [The decision](../decisions/a-hub-that-has-moved.md) has the other options.
 
-**The test.** [Its script](../../tests/known_bugs/ledger/cut_off_hub_keeps_leasing_after_its_restore_elsewhere.py) is an expected failure.
+**The tests.** [`old_hubs`](../../crates/hub-rules/tests/leader/old_hubs.rs) runs the rules, and has the old behaviour as its control. [The script](../../tests/known_bugs/fixed/cut_off_hub_keeps_leasing_after_its_restore_elsewhere.py) runs the case on real processes.
+
+**The cost.** After a restore on another machine, one hospital that stays away holds up every fence until an operator speaks. A hub's folder gains the file `place`, and the ledger two events.

@@ -38,6 +38,8 @@ pub(super) struct Leases {
     /// The change of the lease that has yet to settle, and a time after which no lease was granted for
     /// longer than that change says.
     change: Option<(LogIndex, Millis)>,
+    /// Whether an operator has said so, and no entry has yet.
+    pub(super) are_old_hubs_off: bool,
 }
 
 impl Leases {
@@ -58,6 +60,7 @@ impl Leases {
             ended: BTreeMap::new(),
             took_office_at: now,
             change: None,
+            are_old_hubs_off: false,
         };
         leases.follow(state, now);
         leases
@@ -95,6 +98,20 @@ impl Leases {
         for &site in sites {
             self.grant(Incarnation::unknown(site), self.took_office_at);
         }
+    }
+
+    /// The hubs' old machines may have granted these processes leases until `now`, on any version.
+    pub(super) fn assume_old_hubs_grants(&mut self, runs: &[Incarnation], now: Millis) {
+        for &run in runs {
+            self.grant(run, now);
+            self.watermarks.iter_mut().for_each(|(_, at)| *at = now);
+        }
+    }
+
+    /// Whether `run` has signed a head that has the entry at `log_index`.
+    pub(super) fn has_signed(&self, run: Incarnation, log_index: LogIndex) -> bool {
+        let signed = self.accounts.get(&run).and_then(|it| it.cosigned);
+        signed.is_some_and(|signed| signed.head.size >= log_index)
     }
 
     pub(super) fn cosign(&mut self, state: &State, incarnation: Incarnation, cosigned: SignedHead) {
@@ -143,7 +160,7 @@ impl Leases {
                 .cosigned
                 .filter(|signed| signed.head.watermark >= watermark)
         };
-        if self.watermarks.is_empty() {
+        if self.watermarks.is_empty() || state.waits_for_old_hubs() {
             return None;
         }
         let leased = self.in_ledger(state).filter(|&(incarnation, account)| {

@@ -61,6 +61,10 @@ impl EntryBuilder<'_> {
                 Subject::Remark(remark) => remarks.push(remark),
                 Subject::RemovalKept(hospital) => removed.push(hospital),
                 Subject::FenceHolds(earlier) => holds = holds.join(earlier),
+                Subject::Move(run) => {
+                    let is_lost = !state.moves().contains(&run);
+                    self.events.extend(is_lost.then_some(Event::Moved(run)));
+                }
                 Subject::Enrolled(..) | Subject::FinalRoster(..) => {
                     self.roster_copies.push(subject)
                 }

@@ -18,6 +18,7 @@ mod links;
 mod long_steps;
 mod peer;
 mod persisting;
+mod place;
 mod prover;
 mod pulse;
 mod readers;

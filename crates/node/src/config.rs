@@ -292,7 +292,7 @@ fn read_site_settings(folder: &Path, trust: &Trust) -> Result<settings::Site, Er
 pub struct HubConfig {
     /// Which hub this is, from 1.
     pub index: u8,
-    /// The only place on disk where it may write. It may not exist yet.
+    /// Where it keeps the ledger and its database. It may not exist yet.
     pub data_dir: PathBuf,
     /// Where, in memory, it notes how far that disk has come.
     pub witness: WitnessFile,
@@ -408,6 +408,7 @@ impl HubConfig {
                 waits_for_all_sites: settings.wait_for_all_sites,
                 fail_together: settings.fail_together,
                 may_have_run_before: true,
+                has_moved: true,
             },
             list_covers_from_bytes: (settings.list_covers_from_kib).map(|kib| (kib as usize) << 10),
             plan,

@@ -382,6 +382,12 @@ pub enum Event {
     /// The keepers are to get the era's accounts of this many more open erasures, and later eras begin with a batch
     /// of that size. This is of the fourth vocabulary.
     Restate(usize),
+    /// This run of a hub took a copy of the ledger to another machine, here or in lost entries. The old hubs may still
+    /// grant leases, so no erasure is fenced until every hospital has left them. This is of the fourth vocabulary.
+    Moved(u64),
+    /// The old hubs grant these sites no more leases. Each process joins, since it may hold a last one. This is of
+    /// the fourth vocabulary.
+    LeftOldHubs(Vec<Incarnation>),
 }
 
 /// The terms on which a federation starts.
@@ -422,6 +428,12 @@ impl Incarnation {
             site,
             run: u64::MAX,
         }
+    }
+
+    /// Stands for any process of `site` with a lease from the hubs' old machines, of which no entry need tell.
+    pub fn of_old_hubs(site: SiteId) -> Self {
+        let run = u64::MAX - 1;
+        Self { site, run }
     }
 }
 

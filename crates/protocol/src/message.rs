@@ -87,6 +87,8 @@ pub enum ToHub {
     RosterPartReceived,
     /// Before a welcome, an operator's word that no machine's disk has gone back in time.
     NothingRestored,
+    /// An operator's word that no hub runs on a machine which the hubs have left.
+    OldHubsOff,
     /// Ahead of the hello, the erased stays that the site knows of, if any.
     ExpectsStays(StaysDigest),
     /// Right behind the hello, and whenever it changes.
@@ -142,7 +144,7 @@ impl ToHub {
                 change.is_by(site, key, origin)
             }
             // Only the ledger knows whose signature an application needs.
-            Self::Apply(_) => true,
+            Self::Apply(_) | Self::OldHubsOff => true,
             Self::Kept(_) | Self::Ended(_) | Self::RosterPartReceived | Self::NothingRestored => {
                 true
             }

@@ -70,6 +70,8 @@ pub struct Standing {
     pub over_quota: bool,
     /// Whether it is heard but is not keeping up, and so gets no leases or only brief ones.
     pub lagging: bool,
+    /// Whether the hubs' old machines may be granting it leases, so that no erasure is fenced.
+    pub may_be_with_old_hubs: bool,
 }
 
 /// The erasures that completed in one period.

@@ -13,4 +13,6 @@ pub struct Precautions {
     /// Whether the hub lacks the permit for the federation's first start. An empty ledger then counts
     /// as one that was lost, and waits for every founder.
     pub may_have_run_before: bool,
+    /// Whether the hub may have run somewhere else before, and may still be running there.
+    pub has_moved: bool,
 }

@@ -51,6 +51,8 @@ pub enum Subject {
     Row(crate::RowCopy),
     /// That the copies before this one have every pair of the long request which ends at this position.
     RowsEnded(crate::Position),
+    /// That a hub has [moved](crate::Event::Moved).
+    Move(u64),
 }
 
 impl Subject {
@@ -106,6 +108,7 @@ impl Subject {
             | Self::Enrolled(site, _)
             | Self::FinalRoster(site, _) => Some(site),
             Self::Held(_) | Self::Remark(_) | Self::FenceHolds(_) | Self::RowsEnded(_) => None,
+            Self::Move(_) => None,
         }
     }
 }
@@ -138,6 +141,7 @@ impl Receipt {
             | Subject::Held(_)
             | Subject::RemovalKept(_)
             | Subject::FenceHolds(_)
+            | Subject::Move(_)
             | Subject::Start(_)
             | Subject::Enrolled(..)
             | Subject::FinalRoster(..)

@@ -474,6 +474,14 @@ impl Site {
         is_waiting || self.is_connected()
     }
 
+    /// See [`ToHub::OldHubsOff`]. Returns whether a leader can be told.
+    pub fn say_old_hubs_are_off(&mut self) -> bool {
+        if self.is_connected() {
+            self.core.send(ToHub::OldHubsOff);
+        }
+        self.is_connected()
+    }
+
     /// The machine's clock has leapt, so it may have been resumed from a snapshot of its memory and its disk.
     /// As after a reboot, the disk [may be old](Memory::may_be_old) until a new session shows otherwise.
     pub fn note_clock_leap(&mut self) {

@@ -313,6 +313,8 @@ impl State {
                 self.federation
                     .note_spent_quota(now.time_ms, (site, quota), bytes)
             }
+            Event::Moved(run) => self.note_move(log_index, *run),
+            Event::LeftOldHubs(runs) => self.leave_old_hubs(runs),
             Event::HoldFences => self.hold_fences(),
             Event::ReleaseFences => self.release_fences(log_index),
             Event::EarlierFenceHolds(holds) => self.inherit_fence_holds(*holds),

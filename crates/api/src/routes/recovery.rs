@@ -30,9 +30,22 @@ pub async fn consent(
         without,
         accept,
         nothing_restored,
+        old_hubs_off,
     } = recovery;
+    let consents = !without.is_empty() || accept.is_some();
+    if old_hubs_off {
+        if consents || nothing_restored {
+            return Err(Refusal::Invalid(
+                "`old_hubs_off` goes with no other field".into(),
+            ));
+        }
+        let event = Event::new(Action::RecoveryConsented, &caller.name);
+        let event = event.detail("stating that the old hubs are off");
+        on_record(&app, event, || app.site.say_old_hubs_are_off()).await?;
+        return Ok(StatusCode::ACCEPTED);
+    }
     if nothing_restored {
-        if !without.is_empty() || accept.is_some() {
+        if consents {
             return Err(Refusal::Invalid(
                 "`nothing_restored` goes with no other field".into(),
             ));

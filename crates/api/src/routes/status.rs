@@ -390,6 +390,7 @@ fn site_overview(standing: &Standing, name: Option<&HospitalName>) -> SiteOvervi
         erasures_owed: standing.owed,
         over_quota: standing.over_quota,
         lagging: standing.lagging,
+        may_be_with_old_hubs: standing.may_be_with_old_hubs,
         roster: match (standing.roster_known, standing.unheard) {
             (true, _) => RosterState::Known,
             (_, true) => RosterState::Unconfirmed,

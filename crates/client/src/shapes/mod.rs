@@ -713,6 +713,10 @@ pub struct Recovery {
     /// because machines were rebooted then go on. It consents to no recovery, so give no other field.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub nothing_restored: bool,
+    /// Your word that no hub still runs on a machine which it had before a restore. Erasures are then fenced
+    /// without the hospitals that have not been heard since. It consents to no recovery, so give no other field.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub old_hubs_off: bool,
 }
 
 /// A site as people are shown it: `St Mary's (site-1)`, or `site-1` if it has no name.

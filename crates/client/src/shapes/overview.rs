@@ -251,6 +251,10 @@ pub struct SiteOverview {
     /// then gets no leases or only brief ones, so that erasures need not wait for it.
     #[serde(default)]
     pub lagging: bool,
+    /// Whether a hub was restored on another machine, and this hospital has not been heard since. The old machine
+    /// may be granting it leases, so no erasure is fenced.
+    #[serde(default)]
+    pub may_be_with_old_hubs: bool,
 }
 
 /// A site's shards, by their part in the newest version.

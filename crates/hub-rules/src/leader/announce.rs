@@ -179,6 +179,7 @@ impl LeaderState {
                 self.leases.assume_lost_grants(unheard);
             }
             Event::Absent(sites) => self.leases.assume_lost_grants(sites),
+            Event::LeftOldHubs(runs) => self.leases.assume_old_hubs_grants(runs, now),
             // The hospital's last welcome may have listed another roster.
             Event::RosterReturned { site } => self.dismiss(outputs, *site),
             // These make earlier welcomes stale. Close the sessions, so that sites fetch new ones.

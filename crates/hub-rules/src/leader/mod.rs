@@ -7,6 +7,7 @@ mod cut_off_loads;
 mod gathering;
 mod meanwhile;
 mod next_entry;
+mod old_hubs;
 mod receive;
 mod reprieves;
 mod side_touch;

@@ -111,6 +111,7 @@ impl LeaderState {
             } else if !state.holds_fences() {
                 entry.events.extend(self.leases.fence(state, now));
             }
+            entry.events.extend(self.leave_old_hubs(state, now));
             let kept_size = self.keeping.kept_size_for_lease(state);
             entry
                 .events

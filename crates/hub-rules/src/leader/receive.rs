@@ -127,9 +127,16 @@ impl LeaderState {
             ToHub::NothingRestored if !state.belongs(site) => true,
             ToHub::NothingRestored => {
                 self.keeping.continuity.clear(site);
+                // A first start has no old hubs.
+                self.leases.are_old_hubs_off |=
+                    state.is_restored() && !state.members().any(|(it, _)| state.knows_roster(it));
                 if let Some(survey) = &mut self.survey {
                     survey.has_operators_word = true;
                 }
+                true
+            }
+            ToHub::OldHubsOff => {
+                self.leases.are_old_hubs_off |= state.belongs(site) && state.waits_for_old_hubs();
                 true
             }
             ToHub::Unpaused => {

@@ -114,6 +114,7 @@ impl<'a> Overview<'a> {
             roster_known: !state.erasures().unknown_rosters().contains(&site),
             unheard: erasures.is_unheard(site),
             lagging: self.lagging.binary_search(&site).is_ok(),
+            may_be_with_old_hubs: state.may_be_with_old_hubs(site),
             over_quota: self.over_quota.binary_search(&site).is_ok(),
         };
         state

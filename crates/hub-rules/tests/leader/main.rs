@@ -49,6 +49,7 @@ mod lost_reviews;
 mod lost_steps;
 mod lying_hub;
 mod members;
+mod old_hubs;
 mod open_bugs;
 mod overlap;
 mod pace;

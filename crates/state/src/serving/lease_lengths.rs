@@ -41,4 +41,10 @@ pub(crate) struct LostLeases {
     pub(crate) unsure: BTreeSet<SiteId>,
     /// The hospitals that have signed a head since they were last one of two members.
     pub(crate) know_of_three: BTreeSet<SiteId>,
+    /// The runs of hubs that have [moved](crate::across::serving::old_hubs).
+    pub(crate) moves: BTreeSet<u64>,
+    /// The entry of the last move, or zero.
+    pub(crate) moved_at: LogIndex,
+    /// The hospitals that have left the old hubs since then, unless all have.
+    pub(crate) left_old_hubs: Option<BTreeSet<SiteId>>,
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use futures_util::future::join_all;
+use futures_util::future::{join_all, select_ok};
 use tamsin_client::shapes::{
     LostDecision, LostLine, LostLines, Network, Presence, Recovery, RosterState, SiteOverview,
 };
@@ -40,6 +40,11 @@ pub struct Args {
     /// after a power cut go on. If that is untrue, erased patients may be served again
     #[arg(long, conflicts_with_all = ["without", "accept"])]
     nothing_restored: bool,
+    /// State that no hub still runs on a machine which it had before a restore, so that erasures are
+    /// fenced without the hospitals that have not been heard since. If that is untrue, those may go on
+    /// serving erased patients
+    #[arg(long, conflicts_with_all = ["without", "accept", "nothing_restored", "confirm", "dismiss"])]
+    old_hubs_off: bool,
     /// Accept the decisions that this site contests, by the fingerprint in its status. First ask
     /// the other hospitals whether they made them
     #[arg(long, value_name = "FINGERPRINT")]
@@ -61,8 +66,12 @@ pub async fn run(args: Args) -> Result<()> {
         without: args.without.iter().map(SiteId::to_string).collect(),
         accept: args.accept,
         nothing_restored: args.nothing_restored,
+        old_hubs_off: args.old_hubs_off,
     };
     let mut sites = args.target.sites()?;
+    if args.old_hubs_off {
+        return state_that_old_hubs_are_off(&sites, &recovery, args.wait).await;
+    }
     sites.retain(|site| {
         !recovery
             .without
@@ -119,7 +128,53 @@ pub async fn run(args: Args) -> Result<()> {
             .as_deref()
             .unwrap_or("This hospital has done its part.")
     );
+    // The hospitals that are up are about to be heard.
+    let mut away = overviews.unwrap_or_default();
+    away.retain(|it| it.state != Presence::Online || it.roster != RosterState::Known);
+    with_old_hubs(&away).inspect(|wait| println!("{wait}"));
     Ok(())
+}
+
+/// One hospital's word is enough. It is repeated until the ledger has it, since a leader may die first.
+async fn state_that_old_hubs_are_off(
+    sites: &[Client],
+    word: &Recovery,
+    wait: Duration,
+) -> Result<()> {
+    let state = async |site: &Client| {
+        let awaited = async || {
+            Ok::<_, anyhow::Error>(with_old_hubs(
+                &site.get::<Network>("/v1/network").await?.sites,
+            ))
+        };
+        if awaited().await?.is_some() {
+            let request = site.request(Method::POST, "/v1/recovery");
+            site.send(request.json(word)).await?;
+        }
+        ensure!(awaited().await?.is_none(), "the ledger has yet to note it");
+        Ok(())
+    };
+    let at_any = || async {
+        let stated = select_ok(sites.iter().map(|site| Box::pin(state(site))));
+        stated.await.map(drop)
+    };
+    let stated = eventually("the hubs", wait, at_any).await;
+    stated.context(Exit::TryAgain("no leader has taken your word".into()))?;
+    println!("Erasures no longer wait for the old hubs.");
+    Ok(())
+}
+
+/// What an operator must know if the hubs' old machines may be granting leases to some of the `sites`.
+pub(super) fn with_old_hubs(sites: &[SiteOverview]) -> Option<String> {
+    let awaited = sites.iter().filter(|it| it.may_be_with_old_hubs);
+    let awaited = Vec::from_iter(awaited.map(|it| it.site.as_str())).join(", ");
+    (!awaited.is_empty()).then(|| {
+        format!(
+            "No erasure is fenced, since a hub was restored on another machine and the old one may \
+             still give leases to {awaited}. Connect those, or make sure that the old hubs are off \
+             and run `tamsin recover --old-hubs-off`."
+        )
+    })
 }
 
 async fn lost_at(site: &Client) -> Result<Vec<LostLine>> {

@@ -210,6 +210,7 @@ fn network_concerns(network: &Network) -> Vec<String> {
             erasures(*erasures_owed)
         ));
     }
+    concerns.extend(super::recover::with_old_hubs(&network.sites));
     let keepers = &network.keepers;
     if keepers.saving() < keepers.quorum {
         let failing = match keepers.failing.is_empty() {
@@ -459,6 +460,7 @@ mod tests {
                 roster: RosterState::Known,
                 over_quota: false,
                 lagging: false,
+                may_be_with_old_hubs: false,
             }];
             let as_of = Timestamp(hours * HOUR_MS);
             network_concerns(&Network {

@@ -111,14 +111,15 @@ impl State {
             .collect()
     }
 
-    /// What every site keeps, whether or not it is a keeper: which removals a quorum has saved, and
-    /// whether fences are being held.
+    /// What every site keeps, whether or not it is a keeper: which removals a quorum has saved,
+    /// whether fences are being held, and which hubs have moved.
     pub fn common_subjects(&self) -> Vec<Subject> {
         let removed = self.recovery.guards.kept_removals.iter().copied();
         let holds = Some(self.fence_holds()).filter(|holds| holds.began_in > 0);
         removed
             .map(Subject::RemovalKept)
             .chain(holds.map(Subject::FenceHolds))
+            .chain(self.moves().iter().copied().map(Subject::Move))
             .collect()
     }
 

@@ -1,25 +1,18 @@
 """The only hub stands at one of five hospitals, and both are cut off. The other four start the hub's backup on another machine.
-They report the erasure of a patient of the first hospital as `fenced`, while that hospital goes on answering from a model that saw the patient.
-
-It breaks promises 17 and 18.
-Cause: the old hub renews the lease of the one site that it hears, without any keeper (crates/hub-rules/src/recovery/continuity.rs).
-The restored hub assumes that all earlier leases end within one lease.
-Right: the erasure is not fenced until that hospital has been heard, or the old hub stops granting leases.
-
-With `control`, the old hub is switched off when the line fails."""
+No erasure may be `fenced` while the old hub can give the first hospital leases, and the status must say why.
+Once the old hub is off and an operator has said so, the erasure is fenced, and nothing answers from a model that saw the patient."""
 
 import re
 import shutil
 import signal
-import sys
 
-from common import put, rows
+from common import cli, put, rows
 from harness import Cluster, free_ports, need, run
 from lost_ledger_steps import accepted, served_contribution, status, within
 
 
 def check() -> str:
-    c = Cluster(5, 1, "--lease", "15s")
+    c = Cluster(5, 1, "--lease", "4s")
     put(c, "site-1", rows("anna", [1, 2]) + rows("bob", [1, 2], hr=90))
     put(c, "site-2", rows("carl", [1, 2], hr=70))
     c.settle()
@@ -29,7 +22,7 @@ def check() -> str:
     c.signal(signal.SIGCONT, "hub-1")
 
     others = c.sites[1:]
-    c.kill(*others, *(["hub-1"] if "control" in sys.argv else []))
+    c.kill(*others)
     ports = re.findall(r'(?m)^\w*listen = ".*(:\d+")', restored.read_text())
     for old, new in zip(ports, free_ports(len(ports)), strict=True):
         for file in [restored, *(c.dir / site / "site.toml" for site in others)]:
@@ -44,10 +37,20 @@ def check() -> str:
         return accepted(c, "site-2", "anna", seconds=0)
 
     erasure = c.until("the others accept the request", accepts_the_request)
-    c.until("the erasure is fenced", lambda: status(c, "site-2", erasure)["state"] == "fenced")
 
-    serves_anna = within(15, lambda: served_contribution(c, "site-1", "site-1") == with_anna)
-    need(not serves_anna, "BUG: after the fence, site-1 answers from a model that saw the patient")
+    def is_fenced() -> bool:
+        return status(c, "site-2", erasure)["state"] == "fenced"
+
+    need(not within(12, is_fenced), "the erasure is fenced while the old hub runs")
+    said = cli("status", c.dir / "site-2")[1]
+    need("leases to site-1." in said and "--old-hubs-off" in said, f"the status gives no reason: {said}")
+
+    c.kill("hub-1")
+    code, said = cli("recover", c.dir / "site-2", "--old-hubs-off")
+    need(code == 0, f"the operator's word was not taken: {said}")
+    c.until("the erasure is fenced", is_fenced)
+    serves_anna = served_contribution(c, "site-1", "site-1") == with_anna
+    need(not serves_anna, "after the fence, site-1 answers from a model that saw the patient")
     return "ok"
 
 

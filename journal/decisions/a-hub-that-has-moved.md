@@ -1,0 +1,28 @@
+# What does a restored hub assume of its earlier self?
+
+**The problem.** [An outside test](../bugs/cut_off_hub_keeps_leasing_after_its_restore_elsewhere.md) cut a hub off together with one hospital, and restored it elsewhere for the other four. The old hub went on renewing that hospital's lease, and the new one fenced its patients.
+
+**Something has to give.** To the old hub, this is the same as four dead hospitals, in which promise 73 has the fifth go on predicting. To the new hub it is the same as one dead hospital, in which promise 20 has erasures fenced after a lease. Promise 17 forbids both together.
+In general, if a hub grants leases only while it hears k hospitals, a restored one may fence alone only while fewer than k are unheard. Promise 73 sets k to 1.
+
+The options were argued, and only the last was built.
+
+| option | verdict |
+|---|---|
+| A leader stops renewing once it has heard no quorum of keepers for some leases. | Every outage of the keepers would stop every hospital's predictions, at night and with no hub restored. That trades a rare wrong answer for a common outage. |
+| Every restored hub holds its fences while a hospital is unheard. | It is safe, but most restores are in place, where the old process is dead. Each of those would need one more command. |
+| `tamsin recover --without` counts as the word that the old hub is off. | The others need that command to predict at all, and in this very case they cannot reach the old hub to switch it off. |
+| Removing the hospital ends the wait. | A removal ends no lease of a hub that never hears of it. |
+| The hub's witness shows that it runs in place. | A reboot deletes the witness, and a disk that needs a restore has usually cost one. |
+| **A hub that has moved holds its fences until each hospital has left the old hubs.** | Built. The cost falls only on a restore elsewhere, while an operator is at work anyway. |
+
+**When a hospital has left.** Its hello is not enough, since it could go back to the old hub with nothing new to show. It must have signed a head from after the move, which makes the old hub halt. An old hub renews leases without writing any entry, so the site may also hold a lease of which no head tells. Each process that leaves therefore counts as holding a fresh lease, and so does each hospital for which an operator speaks.
+
+**When the move is over.** The hub notes its new place only once the wait has ended. Otherwise a second restore on the new machine would lose the wait with the ledger.
+
+**Several hubs.** Only a hub itself knows that it has moved. If it finds the ledger restored while another hub leads, it takes over in order to write that.
+
+**A wrong guess.** We first took the file for enough. But a hub that starts again on a machine which it had left finds its own place there, while its later self may be running. So every site keeps a receipt for each move, and a recovery that gets back one which the ledger lacks begins the wait too.
+The price is that a backup from before a move waits even if it is restored in place, and so does an emptied hub that has ever moved.
+
+**What is left.** A clone of a whole machine, with the same id, name and path, has no way to see that it is not the original.
