@@ -4,8 +4,20 @@
 
 **How it showed.** A site crashed during a first load, and was moved to another machine. That machine stored the patient and died before it answered. The site went back to its old machine, and her erasure said `not_found`, while the other disk had her records.
 
-**The cause,** as read from the code. The old machine keeps [its note that it stored nothing](../decisions/where-nothing-stored-is-kept.md) unless the ledger shows another run. A run can store a load before the ledger has noted it.
+**The cause.** The old machine keeps [its note that it stored nothing](../decisions/where-nothing-stored-is-kept.md) unless the ledger shows another run. A run joined the ledger only when it asked for a lease, and it could store a load before that.
 
-**It is open.** Commit 110bd8e6 let no load through until the ledger had noted its run, and the script then passed. But one of the simulator's seeds then failed, so [we took it back](../decisions/where-nothing-stored-is-kept.md).
+**The fix.** The leader has a run join in the entry that answers its first load's check. The load goes on once the keepers have that entry.
 
-**The test.** [Its script](../../tests/known_bugs/overload/site_that_wrote_on_another_machine_says_not_found.py) is an expected failure. It must win a race, so it runs only on demand.
+**Why it was taken back once.** With the same fix, commit 9c5eab82 failed at seed 60 of the simulator's resumed hubs: a site had records of a patient who was said to be purged. We replayed that commit and traced the seed.
+
+| time | what happened |
+|---|---|
+| 2.9 s | Entry 8 took a request for a patient whom nobody held, so it was complete at once. No keeper had saved it, and no client was told. |
+| 3.0 s | The hubs were resumed from before that entry. The only site that had it stayed down. |
+| 13.3 s | The other two keepers, a quorum, had saved an enrolment of that patient, and the load went through. No lease had been granted yet. |
+
+That is within the guarantees, since nothing that was reported was lost. The judge lets go of a step that nobody could be told once resumed hubs go on, but it saw that only in their first lease. It now also sees it in the first load that they let through. Whatever a leader was free to report still binds. The fix had only led the seed there.
+
+**The tests.** `a_run_that_has_asked_for_no_lease_is_in_the_ledger_before_it_may_store_a_load` in `crates/hub-rules`, and [the script](../../tests/known_bugs/fixed/overload/site_that_wrote_on_another_machine_says_not_found.py), which must win a race to show the bug.
+
+**The cost.** A load that overtakes its run's first lease waits for one write to the ledger.

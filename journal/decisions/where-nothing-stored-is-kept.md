@@ -37,10 +37,7 @@ A site can write, die before it confirms, lose its disk, and catch up with a who
 
 **Another wrong guess.** The file was first named like the witness, with an extension. Files of that shape are the locks of audits, which we saw only by searching for the witness's other users.
 
-**What remains** is [the reboot](../../docs/limits.md#a-site-reboots-during-a-patients-first-load) before the attestation. A run on another machine that writes before it has ever joined is not seen either, if the site then returns to its old machine and its old disk.
+**What remains** is [the reboot](../../docs/limits.md#a-site-reboots-during-a-patients-first-load) before the attestation. A run on another machine [joins before it writes](../bugs/site_that_wrote_on_another_machine_says_not_found.md).
 
 **The tests.** Three scripts failed before the change: [the restart](../../tests/known_bugs/fixed/restarted_site_counts_as_holder_of_nothing.py), [the lost attestation](../../tests/known_bugs/fixed/lost_attestation_of_nothing_gives_an_addendum.py) and [the lost enrolment](../../tests/known_bugs/fixed/lost_enrolment_of_nothing_says_erased.py).
 [Tests of the rules](../../crates/hub-rules/tests/leader/unwritten.rs) check each reason to stay a holder. The simulator now carries the set across restarts, and its unchanged judge checks every claim and every unenrolment against the loads that were let through.
-
-**An attempt at that last case.** An outside test showed it on real processes. Commit 110bd8e6 had a run join in the entry that answers its first load's check, and that test then passed.
-But the simulator then failed at seed 60 of its resumed hubs: a site had records of a patient who was said to be purged. We have not found out whether the change caused that or only led there, so we took it back. [An expected failure](../../crates/hub-rules/tests/leader/open_bugs.rs) keeps the case.

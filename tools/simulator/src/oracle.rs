@@ -3,8 +3,8 @@
 //! An erasure counts as fenced, purged or complete from the instant that the ledger says so, since
 //! a client could be told from then on. The one exception is an entry that the ledger loses before
 //! any leader may report it, if the hubs then go on without a halt. The oracle lets go of it when the
-//! keepers end a survey, and at the first lease that resumed hubs grant, whether or not they have heard
-//! any keeper.
+//! keepers end a survey, and at the first lease or load that resumed hubs allow, whether or not they have
+//! heard any keeper.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -247,7 +247,7 @@ pub(crate) struct Oracle {
     /// Whether the hubs were resumed, and no leader has begun a write since it got the witness's hello.
     /// Such hubs make no survey, so nothing else can tell them of the loss.
     pub is_resumed_unaware: bool,
-    /// Whether the hubs were resumed, and have since neither granted a lease nor begun a survey.
+    /// Whether the hubs were resumed, and have since allowed no lease or load, and begun no survey.
     pub is_just_resumed: bool,
     pub violation: Option<Violation>,
     /// The run of the hub that last took the lead.
@@ -746,6 +746,11 @@ impl Oracle {
 
     pub fn hub_grants_lease(&mut self) {
         self.hub_acts();
+        self.hubs_go_on();
+    }
+
+    /// The hubs grant a lease, or let a load through.
+    pub fn hubs_go_on(&mut self) {
         if std::mem::take(&mut self.is_just_resumed) && !self.heard {
             self.forget_unreportable_losses();
         }

@@ -410,6 +410,7 @@ impl SiteProcess {
         env.note(format_args!("{:?} answers: {outcome:?}", self.process.node));
         match (self.waiting.remove(&id), outcome) {
             (_, Outcome::Enrolled(enrolled)) => {
+                env.oracle.hubs_go_on();
                 let patients = enrolled.iter().map(|(pseudonym, _)| *pseudonym).collect();
                 let verdict = env.oracle.guarded.allow_load(site_id(self.index), patients);
                 env.oracle.violation = env.oracle.violation.take().or(verdict.err());

@@ -327,21 +327,8 @@ impl LeaderState {
             let Some(asked_at) = session.asked_at.take() else {
                 continue;
             };
-            let has_joined = state.incarnations().contains(&session.incarnation);
-            if state.belongs(site)
-                && (has_joined
-                    || entry.add(
-                        &mut self.quotas,
-                        site,
-                        Event::Join(session.incarnation),
-                        Purpose::Upkeep,
-                    ))
-            {
+            if state.belongs(site) && entry.join(&mut self.quotas, session.incarnation) {
                 expired.remove(&session.incarnation);
-                if !has_joined {
-                    let start = Event::Starts(vec![state.next_start(site)]);
-                    entry.events.push(start);
-                }
                 self.deferred.push((
                     session.link,
                     DeferredReply::Grant(session.incarnation, asked_at),

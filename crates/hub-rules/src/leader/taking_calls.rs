@@ -265,7 +265,10 @@ impl LeaderState {
             self.left_out.hear_call(site, &call);
             entry.is_all_given_back = self.left_out.has_all_back(entry.state);
         }
-        let mut reply = entry.call(&mut self.quotas, site, id, call);
+        let mut reply = match entry.join_before(&mut self.quotas, session.incarnation, &call) {
+            true => entry.call(&mut self.quotas, site, id, call),
+            false => DeferredReply::Reply(id, crate::entry_builder::over_quota()),
+        };
         if let (DeferredReply::Statuses(_, asked), Some(portion)) = (&mut reply, portion) {
             asked.truncate(portion.first);
         }

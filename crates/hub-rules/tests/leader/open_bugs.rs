@@ -87,17 +87,3 @@ fn a_link_that_was_confirmed_in_doubt_is_followed_if_it_returns_after_a_cold_sta
     assert!(control.status(ALIAS).is_some());
     assert!(!alias_waits(&cold), "BUG: the link is only a draft");
 }
-
-/// It can thus write on another machine, while its first machine goes on saying that nothing was stored.
-#[test]
-#[should_panic(expected = "BUG")]
-fn a_run_that_has_asked_for_no_lease_is_in_the_ledger_before_it_may_store_a_load() {
-    let mut script = Script::new();
-    script.hello(HOLDER, 77, Some(script.head(99)));
-    let reply = script.call(HOLDER, Call::CheckLoad(vec![PATIENT]));
-    let member = script.hub.state().member(SiteId(HOLDER)).unwrap();
-    assert!(
-        reply != Some(Reply::Done) || member.last_run == Some(77),
-        "BUG: a run of which the ledger knows nothing may store a load"
-    );
-}

@@ -124,3 +124,14 @@ fn it_says_nothing_once_any_try_may_have_been_let_through() {
     };
     assert_eq!(told_after(tries_again), []);
 }
+
+/// Or it could write on another machine, and the first machine would go on saying that nothing was stored.
+#[test]
+fn a_run_that_has_asked_for_no_lease_is_in_the_ledger_before_it_may_store_a_load() {
+    let mut script = Script::new();
+    script.hello(HOLDER, LAST_RUN, Some(script.head(99)));
+    let reply = script.call(HOLDER, Call::CheckLoad(vec![PATIENT]));
+    assert_eq!(reply, Some(Reply::Done));
+    let holder = script.hub.state().member(SiteId(HOLDER)).unwrap();
+    assert_eq!(holder.last_run, Some(LAST_RUN));
+}

@@ -1,9 +1,5 @@
-"""A site is killed while its first load of Anna waits. A copy of it on another machine stores her, and dies before the ledger has noted that run.
-The site goes back to its old machine, and Anna's erasure says `not_found`, while the other machine's disk has her records.
-
-It breaks promises 8 and 45.
-Cause: the old machine goes on saying that it stored nothing unless the ledger shows another run, and a run stores records before it is noted.
-Right: a run lets no load through until the ledger has noted that run.
+"""A site is killed while its first load of Anna waits. A copy of it on another machine stores her, and dies at once.
+The site goes back to its old machine. Anna's erasure must not say `not_found`, since the other machine's disk has her records.
 
 With `control`, the site stays on the other machine. Another path stands for that machine."""
 
@@ -50,7 +46,7 @@ def check() -> str:
     done = reaches(c, "site-2", erasure["id"], "complete", seconds=60)
     need(done, "set-up: the erasure did not complete")
     need(
-        done["outcome"] != "not_found", "BUG: the erasure says not_found, and another machine has her records"
+        done["outcome"] != "not_found", "the erasure says not_found, and another machine has her records"
     )
     return "ok"
 
