@@ -451,13 +451,26 @@ def test_the_standby_of_a_copied_folder_is_silent_until_a_hub_clears_it(
     assert standby_answers(net.start(SITE)) != is_erased
 
 
+def test_a_rollback_in_place_silences_a_standby_that_the_site_had_removed(with_standby) -> None:
+    net, patient = with_standby
+    model = (file := net.folder / SITE / "standby.json").read_bytes()
+    net.erase(SITE, [patient])
+    net.kill(HUB)
+    net.kill(SITE)
+    file.write_bytes(model)
+    for _ in ("first start", "restart"):
+        assert not standby_answers(net.start(SITE))
+        assert "copied or restored" in str(status(net))
+        net.kill(SITE)
+
+
 def test_an_erasure_removes_a_standby_whose_file_cannot_be_read_just_then(with_standby) -> None:
     net, patient = with_standby
     eventually(lambda: status(net).get("standby"))
     (file := net.folder / SITE / "standby.json").write_text("damaged")
     eventually(lambda: "standby.json is damaged" in str(status(net)))
     net.erase(SITE, [patient])
-    assert not file.exists()
+    assert not list((net.folder / SITE).rglob(file.name))
 
 
 def test_an_erasure_elsewhere_that_changes_no_model_removes_the_standby(with_standby) -> None:

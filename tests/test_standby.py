@@ -6,7 +6,7 @@ from pathlib import Path
 import pandas
 import pytest
 from browsing import press, region, sign_in
-from federation import Federation, eventually, tamsin
+from federation import PATIENCE_SECONDS, Federation, eventually, tamsin
 from playwright.sync_api import Page, expect
 
 from tamsin import Client
@@ -103,3 +103,16 @@ def test_a_standbys_stay_under_another_id_refuses_a_table_before_any_piece_is_st
     assert net.persist("site-1", "/v1/status")["records"] == 0
     load(301)
     assert net.persist("site-1", "/v1/status")["records"] == 60
+
+
+def test_a_copied_standby_is_cleared_without_the_pause_between_checks(
+    federation: Callable[..., Federation], tmp_path: Path
+) -> None:
+    net, patients = federation(1).start(), 1_100 * PATIENCE_SECONDS
+    rows = (f"public-{n},1,1,{70 + n % 30},{int(n % 12 == 0)}\n" for n in range(patients))
+    (tmp_path / "public.csv").write_text("patient_id,encounter_id,hour,HR,SepsisLabel\n" + "".join(rows))
+    tamsin("standby", "install", net.folder, tmp_path / "public.csv")
+    net.kill("site-1")
+    (mark := net.folder / "site-1/standby-unchecked").touch()
+    net.start("site-1")
+    eventually(lambda: not mark.exists())

@@ -55,7 +55,7 @@ tests:
         eval_time: 3m
         exp_alerts:
           - exp_labels: {severity: warning, instance: a}
-            exp_annotations: {summary: "a cannot read its standby model, and would refuse predictions in an outage."}
+            exp_annotations: {summary: "a cannot read the file of its standby model, and has at most one sound copy of it."}
       - alertname: TamsinNoLease
         eval_time: 4m
         exp_alerts:

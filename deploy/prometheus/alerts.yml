@@ -51,7 +51,7 @@ groups:
         expr: tamsin_standby_damaged == 1
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} cannot read its standby model, and would refuse predictions in an outage."
+          summary: "{{ $labels.instance }} cannot read the file of its standby model, and has at most one sound copy of it."
 
       - alert: TamsinNoQuorum
         expr: max(tamsin_hubs_voting) * 2 <= max(tamsin_hubs)

@@ -13,7 +13,7 @@ The entries below had none. Each still showed, and each script passed with its t
 | An old value without a time passes for a correction. | [A script](../../tests/known_bugs/stays/undated_old_value_passes_for_a_correction.py) |
 | One stay lies under two patients, with other values. | [Since fixed](../bugs/moved_stay_with_new_values_outlives_its_erasure.md) |
 | A removed hospital's standby answers. | [A script](../../tests/known_bugs/model/standby_answers_until_its_site_hears_of_the_removal.py) |
-| A damaged `standby.json` leaves no standby. | [A script](../../tests/known_bugs/model/damaged_standby_refuses_predictions.py). A second copy would help, but promise 141 has the site report the damage and refuse loads, and every retirement of a standby would have to reach both copies. We have not built it. |
+| A damaged `standby.json` leaves no standby. | [A script, since fixed](../bugs/damaged_standby_refuses_predictions.md). A second copy would help, but promise 141 has the site report the damage and refuse loads, and every retirement of a standby would have to reach both copies. We have not built it. |
 | A link from a time of doubt becomes a draft. | `open_bugs` in `crates/protocol` |
 | A draft that is too large to judge sets a stranger aside. | The same |
 | A dishonest leader hides a fence from a site. | The same |

@@ -67,7 +67,7 @@ pub fn predict_batch(
 
 /// The standby's part of the status. `is_needed` says that the federation's model would be refused.
 pub fn status(app: &App, is_needed: bool) -> Option<StandbyStatus> {
-    let standby = app.site.installed_standby().ok()??;
+    let standby = app.site.sound_standby()?;
     Some(StandbyStatus {
         model_version: standby.version(),
         serving: is_needed && app.site.standby().is_some(),

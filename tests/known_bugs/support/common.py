@@ -52,8 +52,9 @@ def reboot(c, *nodes):
     """Takes from stopped nodes what a reboot would: their witnesses in memory."""
     for node in nodes:
         name = hashlib.sha256(bytes((c.dir / node).resolve())).hexdigest()[:32]
-        with contextlib.suppress(FileNotFoundError):
-            os.unlink(f"/dev/shm/tamsin-node-{os.geteuid()}-{name}")
+        for ending in ("", "-standby"):
+            with contextlib.suppress(FileNotFoundError):
+                os.unlink(f"/dev/shm/tamsin-node-{os.geteuid()}-{name}{ending}")
 
 
 def synthetic(count):

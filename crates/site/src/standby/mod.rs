@@ -9,6 +9,7 @@ mod bare_ids;
 mod marks;
 mod model;
 mod retiring;
+mod witness;
 
 use std::collections::HashSet;
 use std::path::Path;
@@ -23,7 +24,7 @@ use tamsin_protocol::{Digest, Pseudonym};
 use tamsin_records::{Batch, Row, Stay};
 
 pub use self::marks::mark_of_stay;
-use self::model::MODEL_FILE;
+use self::model::{MODEL_FILE, STAMP_FOLDER};
 pub use self::model::{Origin, Standby, StandbyError};
 use crate::work::spawn_blocking;
 use crate::{Error, Site};
@@ -34,8 +35,6 @@ const READ_EVERY: Duration = Duration::from_secs(600);
 
 /// Lies beside the standby's file from a start on a copied folder until that standby is checked.
 const UNCHECKED_MARK: &str = "standby-unchecked";
-/// A folder beside the standby's file. Its stamp tells a site that has lost its data from a copy without any.
-const STAMP_FOLDER: &str = "standby-stamp";
 
 /// Returns whether the standby in `folder` may be one that the site has removed since. Call it before the
 /// start takes the stamp from the data folder.
@@ -46,10 +45,16 @@ pub(crate) fn note_if_copied(folder: &Path, data_dir: &Path) -> bool {
     let has_run = tamsin_files::exists(&data_dir.join(crate::log_format::FOLDER)).unwrap_or(false);
     let is_own = is_stamped_current(&stamped) || (has_run && !has_copied_stamp(&stamped));
     let is_copy = (!is_own || has_copied_stamp(data_dir)) && may_exist(MODEL_FILE);
-    if is_copy && let Err(error) = tamsin_files::mark(&folder.join(UNCHECKED_MARK)) {
-        tracing::warn!(%error, "cannot note that the standby model is unchecked");
+    if is_copy {
+        mark_as_unchecked(folder);
     }
     is_copy || may_exist(UNCHECKED_MARK)
+}
+
+fn mark_as_unchecked(folder: &Path) {
+    if let Err(error) = tamsin_files::mark(&folder.join(UNCHECKED_MARK)) {
+        tracing::warn!(%error, "cannot note that the standby model is unchecked");
+    }
 }
 
 /// Has every earlier copy of the site's folder show that it is one, even if it is written over this.
@@ -69,8 +74,8 @@ fn stamp(folder: &Path, has_standby: bool) {
 pub(crate) struct Post {
     /// The file as it was last read, or what is wrong with it.
     installed: ArcSwap<Result<Option<Arc<Standby>>, String>>,
-    /// The file as it was last read without fault, since a damaged one may become readable again.
-    /// This is empty while the file has been damaged ever since the site started.
+    /// The file as it was last read without fault, or else its spare. This is empty while both have been
+    /// damaged ever since the site started.
     last_sound: ArcSwapOption<Option<Arc<Standby>>>,
     /// A standby that may not answer and whose file could not be removed, with the reason.
     barred: ArcSwapOption<(Digest, &'static str)>,
@@ -107,8 +112,7 @@ impl Post {
         post
     }
 
-    /// The standby as it was last read without fault. Its file may become readable again, so an erasure
-    /// must reach it meanwhile.
+    /// The standby as it was last read without fault. It goes on answering while its file is damaged.
     fn known(&self) -> Option<Arc<Standby>> {
         self.last_sound.load_full()?.as_ref().clone()
     }
@@ -129,26 +133,46 @@ impl Post {
         }
     }
 
+    fn take_up(&self, folder: &Path, standby: Option<Arc<Standby>>) {
+        let version = standby.as_deref().map(Standby::version);
+        if version != self.known().as_deref().map(Standby::version) {
+            let is_first = self.last_sound.load().is_none();
+            let has_gone_back = witness::replace(folder, version) && is_first;
+            if has_gone_back {
+                mark_as_unchecked(folder);
+            }
+            if has_gone_back || (is_first && self.unchecked.load().is_some()) {
+                self.unchecked.store(version.map(Arc::new));
+            }
+            stamp(folder, standby.is_some());
+        }
+        self.last_sound.store(Some(Arc::new(standby)));
+    }
+
     fn read(&self, folder: &Path) {
         let _turn = self.reading.lock();
         let read = Standby::read(folder).map(|standby| standby.map(Arc::new));
-        let read = read.map_err(|error| {
-            format!("{error}, so no standby would answer; run `tamsin standby install` again")
-        });
-        if let Ok(standby) = &read {
-            let is_first = self.last_sound.load().is_none();
-            if let Some(standby) = standby
-                .as_ref()
-                .filter(|_| is_first && self.unchecked.load().is_some())
-            {
-                self.unchecked.store(Some(Arc::new(standby.version())));
+        match &read {
+            Ok(standby) => {
+                if let Err(error) = Standby::keep_spare(folder, standby.as_deref()) {
+                    tracing::warn!(%error, "cannot keep a second copy of the standby model");
+                }
+                self.take_up(folder, standby.clone());
             }
-            let version = |standby: &Option<Arc<Standby>>| standby.as_deref().map(Standby::version);
-            if version(standby) != version(&self.known()) {
-                stamp(folder, standby.is_some());
+            Err(_) if self.last_sound.load().is_some() => {}
+            Err(_) => {
+                if let Some(spare) = Standby::read_spare(folder) {
+                    self.take_up(folder, Some(Arc::new(spare)));
+                }
             }
-            self.last_sound.store(Some(Arc::new(standby.clone())));
         }
+        let read = read.map_err(|error| {
+            let outlook = match self.known() {
+                Some(_) => "the standby rests on its second copy",
+                None => "no standby would answer",
+            };
+            format!("{error}, so {outlook}; run `tamsin standby install` again")
+        });
         let read = read.and_then(|standby| match (&standby, self.barred.load().as_deref()) {
             (Some(standby), Some((version, reason))) if standby.version() == *version => Err(
                 format!("no standby would answer, because {reason}; run `tamsin standby remove`"),
@@ -191,17 +215,22 @@ impl Site {
         self.standby.installed.load().as_ref().clone()
     }
 
+    /// The same, but from a sound copy if its file is damaged.
+    pub fn sound_standby(&self) -> Option<Arc<Standby>> {
+        (self.standby.known()).filter(|standby| !self.standby.is_barred(standby))
+    }
+
     /// The standby that answers if the federation's model does not. A removed hospital's site serves
     /// no client, so it has none.
     pub fn standby(&self) -> Option<Arc<Standby>> {
-        let standby = self.installed_standby().ok()??;
+        let standby = self.sound_standby()?;
         let is_removed = self.standby.is_removed.load(Ordering::SeqCst);
         (!is_removed && !self.standby.is_unchecked(&standby)).then_some(standby)
     }
 
     /// Why the installed standby does not answer yet, if the site's folder is a copy.
     pub fn standby_trouble(&self) -> Option<String> {
-        let standby = self.installed_standby().ok()??;
+        let standby = self.sound_standby()?;
         self.standby.is_unchecked(&standby).then(|| {
             "this site's folder was copied or restored, so its standby model answers only once a hub \
              has shown that none of its patients was erased"
@@ -217,7 +246,7 @@ impl Site {
 
     /// What the standby of this version was trained on, if it was ever installed here.
     pub async fn standby_origin(&self, version: Digest) -> Result<Option<Origin>, Error> {
-        if let Ok(Some(standby)) = self.installed_standby()
+        if let Some(standby) = self.sound_standby()
             && standby.version() == version
         {
             return Ok(Some(standby.origin()));

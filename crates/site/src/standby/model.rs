@@ -1,7 +1,8 @@
 //! A standby model, and the files in a site's folder that keep it and its predecessors' names.
 //!
 //! They lie beside the settings and outside `data/`, since a site needs its standby most when it
-//! has lost everything else. Only an operator's command writes them.
+//! has lost everything else. Only an operator's command writes them, but for the *spare*, a second copy
+//! of the model that the site keeps.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -21,6 +22,9 @@ use super::marks::{mark_of_patient, mark_of_row, mark_of_stay};
 
 /// The installed standby.
 pub(super) const MODEL_FILE: &str = "standby.json";
+/// A folder beside that file, which no backup takes. It has the spare under the same name, and a stamp that tells a
+/// site which has lost its data from a copy without any.
+pub(super) const STAMP_FOLDER: &str = "standby-stamp";
 /// The origin of each standby that was ever installed, by its version.
 const HISTORY_FILE: &str = "standby-history.json";
 
@@ -207,6 +211,25 @@ impl Standby {
         read(folder, MODEL_FILE)?.map(Self::of).transpose()
     }
 
+    /// The spare in a site's folder, if it is sound. It counts only while the standby's own file is damaged.
+    pub fn read_spare(folder: &Path) -> Option<Self> {
+        Self::read(&folder.join(STAMP_FOLDER)).ok()?
+    }
+
+    /// Makes the spare a sound copy of `standby`, or removes it.
+    pub(super) fn keep_spare(folder: &Path, standby: Option<&Self>) -> Result<(), StandbyError> {
+        let folder = folder.join(STAMP_FOLDER);
+        let Some(Self { contents, .. }) = standby else {
+            return remove(&folder);
+        };
+        let spare = read::<Contents>(&folder, MODEL_FILE);
+        if spare.is_ok_and(|it| it.is_some_and(|it| checksum(&it) == checksum(contents))) {
+            return Ok(());
+        }
+        _ = fs::create_dir(&folder);
+        write(&folder, MODEL_FILE, contents)
+    }
+
     /// Every standby that was ever installed in a site's folder, by its version.
     pub fn history(folder: &Path) -> Result<BTreeMap<Digest, Origin>, StandbyError> {
         Ok(read(folder, HISTORY_FILE)?.unwrap_or_default())
@@ -236,6 +259,7 @@ impl Standby {
         let mut history = Self::history(folder)?;
         history.insert(self.version, self.origin());
         write(folder, HISTORY_FILE, &history)?;
+        Self::keep_spare(folder, None)?;
         write(folder, MODEL_FILE, &self.contents)
     }
 
@@ -251,11 +275,15 @@ impl Standby {
 
     /// Durably removes any standby from a site's folder, sound or not.
     pub fn remove(folder: &Path) -> Result<(), StandbyError> {
-        let removed = fs::remove_file(folder.join(MODEL_FILE));
-        match removed.and_then(|()| File::open(folder)?.sync_all()) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-            outcome => outcome.map_err(|error| StandbyError::File(MODEL_FILE, error)),
-        }
+        remove(folder).and(Self::keep_spare(folder, None))
+    }
+}
+
+fn remove(folder: &Path) -> Result<(), StandbyError> {
+    let removed = fs::remove_file(folder.join(MODEL_FILE));
+    match removed.and_then(|()| File::open(folder)?.sync_all()) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        outcome => outcome.map_err(|error| StandbyError::File(MODEL_FILE, error)),
     }
 }
 

@@ -14,6 +14,7 @@ use crate::Site;
 use crate::work::spawn_blocking;
 
 /// The pause after asking the ledger about a standby's patients, so that a large one costs the hubs little.
+/// There is none while the standby is silent for want of that answer.
 const PAUSE_PER_PATIENT: Duration = Duration::from_millis(1);
 /// With an id in each hospital's numbering, a standby can have millions.
 const PATIENTS_AT_ONCE: usize = 50_000;
@@ -60,12 +61,14 @@ async fn has_known_patient(site: &Site, standby: &Arc<Standby>) -> Option<bool> 
     let at_newcomers = spawn_blocking(move || pseudonyms_at_newcomers(&its_site, &its_standby));
     let at_newcomers = at_newcomers.await.ok()?;
     let at_installation = standby.pseudonyms().chunks(PATIENTS_AT_ONCE);
+    let is_urgent = site.standby.is_unchecked(standby);
     for patients in at_installation.chain(at_newcomers.chunks(PATIENTS_AT_ONCE)) {
         let persons = loop {
             let answer = site.preview(patients).await;
             (site.standby.known()).filter(|now| now.version() == standby.version())?;
             match answer {
                 Ok((persons, _)) => break persons,
+                Err(_) if is_urgent => sleep(LOOK_EVERY).await,
                 Err(_) => sleep(RETRY_AFTER).await,
             }
         };
@@ -75,7 +78,9 @@ async fn has_known_patient(site: &Site, standby: &Arc<Standby>) -> Option<bool> 
         {
             return Some(true);
         }
-        sleep(PAUSE_PER_PATIENT * patients.len() as u32).await;
+        if !is_urgent {
+            sleep(PAUSE_PER_PATIENT * patients.len() as u32).await;
+        }
     }
     Some(false)
 }

@@ -182,7 +182,8 @@ fn read_records(paths: &[PathBuf]) -> Result<Vec<Stay>> {
 
 /// Removes the installed standby if it has seen one of these patients, and the federation has had that one.
 async fn remove_if_tainted(site: &LocalSite, stays: &[Stay]) -> Result<()> {
-    let Ok(Some(installed)) = Standby::read(&site.folder) else {
+    let spare = |_| Standby::read_spare(&site.folder);
+    let Some(installed) = Standby::read(&site.folder).unwrap_or_else(spare) else {
         return Ok(());
     };
     let config = SiteConfig::open(&site.folder)?;

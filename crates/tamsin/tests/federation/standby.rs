@@ -226,13 +226,15 @@ async fn a_standby_and_the_federation_never_share_a_patient() -> Result<()> {
 }
 
 #[tokio::test]
-async fn a_site_that_starts_with_a_damaged_standby_loads_nothing_until_it_is_removed() -> Result<()>
-{
+async fn a_site_that_starts_with_no_sound_copy_of_its_standby_loads_nothing_until_it_is_removed()
+-> Result<()> {
     let region = Region::launch(Spec::new(1).with(SMALL_LAYOUT)).await?;
     let (site, public) = (region.site(1), public_stays(7));
     try_to_install(&region, "site-1", &public).succeeds();
     region.kill("site-1");
-    fs::write(region.dir().join("site-1/standby.json"), "{")?;
+    for file in ["site-1/standby.json", "site-1/standby-stamp/standby.json"] {
+        fs::write(region.dir().join(file), "{")?;
+    }
     region.start("site-1")?;
     region.settle().await?;
 
@@ -252,7 +254,7 @@ async fn a_site_that_starts_with_a_damaged_standby_loads_nothing_until_it_is_rem
 }
 
 #[tokio::test]
-async fn a_replaced_standby_stays_traceable_and_a_damaged_one_is_never_served() -> Result<()> {
+async fn a_replaced_standby_stays_traceable_and_only_a_sound_copy_is_ever_served() -> Result<()> {
     // A federation without records has no model, so its standby answers.
     let region = Region::init(Spec::new(1).with(SMALL_LAYOUT))?;
     region.start_all().await?;
@@ -262,27 +264,37 @@ async fn a_replaced_standby_stays_traceable_and_a_damaged_one_is_never_served() 
     assert_eq!(version_shown(try_to_install(&region, ".", &public)), first);
     let risk = answer_from(site, first).await?.risk;
     let second = version_shown(try_to_install(&region, ".", &public_stays(8)));
-    assert_ne!(answer_from(site, second).await?.risk, risk);
+    let sound_risk = answer_from(site, second).await?.risk;
+    assert_ne!(sound_risk, risk);
 
     let path = region.dir().join("site-1/standby.json");
     let sound = fs::read(&path)?;
     let mut altered: Value = serde_json::from_slice(&sound)?;
     let weight = &mut altered["contents"]["weights"][20];
     *weight = (weight.as_u64().unwrap() ^ 1).into();
+    let until_damage_shows = |is_damaged: bool| {
+        eventually(
+            "the status to follow the file",
+            PATIENCE,
+            move || async move {
+                let trouble = site.status().await?.trouble.unwrap_or_default();
+                ensure!(trouble.contains("standby.json is damaged") == is_damaged);
+                Ok(())
+            },
+        )
+    };
     for damaged in [
         altered.to_string().as_bytes(),
         &sound[..sound.len() / 2],
         &[],
     ] {
         fs::write(&path, damaged)?;
-        until_refused(site).await?;
-        assert!(
-            site.status()
-                .await?
-                .trouble
-                .unwrap()
-                .contains("standby.json is damaged")
-        );
+        until_damage_shows(true).await?;
+        assert_eq!(answer_from(site, second).await?.risk, sound_risk);
+        region.kill("site-1");
+        region.start("site-1")?;
+        until_damage_shows(true).await?;
+        assert_eq!(answer_from(site, second).await?.risk, sound_risk);
         assert!(
             text(site, "/metrics")
                 .await?
@@ -290,9 +302,10 @@ async fn a_replaced_standby_stays_traceable_and_a_damaged_one_is_never_served() 
         );
         tamsin(region.dir(), "standby show site-1").fails(4, "standby.json is damaged");
         fs::write(&path, &sound)?;
-        answer_from(site, second).await?;
+        until_damage_shows(false).await?;
     }
     tamsin(region.dir(), "standby remove site-1").fails(0, "no standby");
+    assert!(!(region.dir().join("site-1/standby-stamp/standby.json")).exists());
     assert_eq!(
         site.predict(&public[0].rows).await.unwrap_err().status(),
         Some(503)

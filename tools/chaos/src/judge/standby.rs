@@ -9,8 +9,6 @@ use super::history::History;
 use super::{Promise, Verdict};
 use crate::record::*;
 
-const FILE: &str = "standby.json";
-
 pub(super) fn check(history: &History, verdict: &mut Verdict) {
     let (mut risks, mut traced) = (HashMap::new(), HashSet::new());
     let said_removed = first_said_removed(history);
@@ -25,8 +23,7 @@ pub(super) fn check(history: &History, verdict: &mut Verdict) {
                     is_wholly_marked,
                 },
             ) => {
-                let is_damaged = damages(history, site).any(|run| run.0 < span.0 && span.1 < run.1);
-                let kept = *is_wholly_marked && installed == Some(&answer.version) && !is_damaged;
+                let kept = *is_wholly_marked && installed == Some(&answer.version);
                 verdict.check(Promise::Standby, kept, example);
                 let mut hours = answer.risks.iter().rev().enumerate();
                 let is_one_function = hours.all(|(hours_ago, risk)| {
@@ -51,9 +48,8 @@ pub(super) fn check(history: &History, verdict: &mut Verdict) {
                 verdict.check(Promise::Standby, !is_a_standbys, example);
             }
             Exchange::Predict(_, Reply::Refused(..)) if installed.is_some() => {
-                let is_excused = may_be_removed(history, site, span)
-                    || damages(history, site).any(|run| run.0 <= span.1 && span.0 <= run.1)
-                    || history.may_deny(site, span);
+                let is_excused =
+                    may_be_removed(history, site, span) || history.may_deny(site, span);
                 verdict.check(Promise::Standby, is_excused, example);
             }
             Exchange::Version(name, Reply::Ok(version))
@@ -70,13 +66,6 @@ pub(super) fn check(history: &History, verdict: &mut Verdict) {
             format!("site-{site} does not know its standby's version")
         });
     }
-}
-
-/// The runs of a site with a damaged standby.
-fn damages(history: &History, site: Site) -> impl Iterator<Item = Span> {
-    let runs = history.damaged.iter();
-    runs.filter(move |run| run.file == FILE && site_number(&run.node) == Some(site))
-        .map(|run| run.span)
 }
 
 /// Whether an operator had begun to remove the site by the end of `span`.

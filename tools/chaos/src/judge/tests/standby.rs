@@ -63,14 +63,10 @@ fn a_standby_is_one_traceable_function_that_gives_way_in_the_end() {
 }
 
 #[test]
-fn a_site_refuses_only_if_its_standby_is_absent_or_damaged() {
+fn a_site_refuses_only_if_its_standby_is_absent() {
     check(&[], &[refusal(1, 85)], &[Promise::Standby]);
     check(&[], &[refusal(2, 85)], &[]);
     let damage = damaged("standby.json", None);
-    check(&[], &[damage.clone(), refusal(1, 85)], &[]);
-    check(
-        &[],
-        &[damage, answer(1, 85, STANDBY, 0.7, true)],
-        &[Promise::Standby],
-    );
+    check(&[], &[damage.clone(), refusal(1, 85)], &[Promise::Standby]);
+    check(&[], &[damage, answer(1, 85, STANDBY, 0.7, true)], &[]);
 }
