@@ -44,7 +44,7 @@ A hospital that never started, or that a recovery left out, holds up every compl
 | Only for a founder that never started | A ledger that is new cannot be told from one that was lost whole, so "never started" is the hub's guess. |
 
 A majority can know that a hospital is unreachable, but not what is on its disks. What ends the wait is that hospital's own signature, which needs only its keys and an empty folder.
-So the runbook has each hospital keep a copy of its keys. If they are destroyed too, the way out is a new federation, and that is a limit.
+So the runbook has each hospital keep a copy of its keys. If they are destroyed too, the way out was a new federation. We [took the first option later](../bugs/hospital_without_keys_keeps_every_erasure_open.md), once certificates could name an unsure hospital.
 
 ## What the simulator found
 

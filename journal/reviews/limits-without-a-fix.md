@@ -42,7 +42,7 @@ A hospital that never started, or that a recovery left out, may hold anyone. The
 Completing an erasure would be false in the second case. Only that hospital's signature can tell the two apart, and without its keys it has none.
 [A vote cannot stand in for it](../decisions/approvals.md#why-an-unknown-roster-cannot-be-written-off), since the voters know no more than the hubs.
 
-Erasures are still fenced, and the other holders still purge, but none is ever complete. The way out is a new federation. So keep a copy of each hospital's keys.
+That argument stands, but its conclusion is older than `unsure_sites`. Such a roster [can now be written off](../bugs/hospital_without_keys_keeps_every_erasure_open.md), and completions say that the hospital may have the patient.
 
 ## An id was stored with padding that nobody tries
 

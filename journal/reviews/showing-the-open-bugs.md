@@ -8,7 +8,7 @@ The entries below had none. Each still showed, and each script passed with its t
 | Every copy of a request is lost at once. | [A script](../../tests/known_bugs/ledger/request_is_gone_with_every_copy.py) |
 | A removed hospital has the only copy of a request. | [A script](../../tests/known_bugs/ledger/removed_hospital_takes_the_only_copy_of_a_request.py) |
 | It has the only copy of an erasure's times. | [A script](../../tests/known_bugs/ledger/removed_hospital_takes_the_only_copy_of_an_erasures_times.py) |
-| A hospital whose roster is unknown has lost its keys. | [A script](../../tests/known_bugs/ledger/hospital_without_keys_keeps_every_erasure_open.py) |
+| A hospital whose roster is unknown has lost its keys. | [A script](../../tests/known_bugs/fixed/hospital_without_keys_keeps_every_erasure_open.py) |
 | A rebooted site says `records_missing` after a recovery. | [A script](../../tests/known_bugs/ledger/rebooted_site_says_records_missing_after_a_recovery.py) |
 | An old value without a time passes for a correction. | [A script](../../tests/known_bugs/stays/undated_old_value_passes_for_a_correction.py) |
 | One stay lies under two patients, with other values. | [Since fixed](../bugs/moved_stay_with_new_values_outlives_its_erasure.md) |

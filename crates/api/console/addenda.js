@@ -15,7 +15,7 @@ export function caveat(erasure) {
 export const supplement = ({ addenda = [], unsure_sites = [], is_stay }) => [
   addenda.map(addendum),
   unsure_sites.length > 0 && callout("warn", `${unsure_sites.map(hospitalName).join(", ")} could not say whose some records are`,
-    h("p", "They were lost, or an earlier release may have stored them under a wrong spelling of their id. If this patient’s turn up, they are erased, and an addendum appears here."),
+    h("p", "They were lost, or the hospital was removed without saying whom it held, or an earlier release may have stored them under a wrong spelling of their id. If this patient’s turn up, they are erased, and an addendum appears here."),
     is_stay && h("p", "An earlier release did not erase a stay at a hospital's old site. If that is the one named here, ask for the stay again.")),
 ];
 

@@ -44,8 +44,8 @@ impl Explanation {
     /// Why a valid document still does not show that the work is done, if it does not.
     pub fn shortfall(&self) -> Option<String> {
         let unsure = format!(
-            "{} had lost records or held unexplained ones, and could not say whether this patient's \
-             were among them",
+            "{} had lost records, held unexplained ones or never gave its roster, and could not say \
+             whether this patient's were among them",
             self.unsure_sites.join(", ")
         );
         let silent = format!(

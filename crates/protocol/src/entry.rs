@@ -388,6 +388,9 @@ pub enum Event {
     /// The old hubs grant these sites no more leases. Each process joins, since it may hold a last one. This is of
     /// the fourth vocabulary.
     LeftOldHubs(Vec<Incarnation>),
+    /// Erasures stop waiting for the roster of this removed hospital, and name it as unsure until it gives that back.
+    /// This is of the fourth vocabulary.
+    WriteOff { site: SiteId },
 }
 
 /// The terms on which a federation starts.

@@ -89,6 +89,8 @@ pub enum ToHub {
     NothingRestored,
     /// An operator's word that no hub runs on a machine which the hubs have left.
     OldHubsOff,
+    /// An operator's word that this removed hospital will never give its roster back.
+    WriteOff(SiteId),
     /// Ahead of the hello, the erased stays that the site knows of, if any.
     ExpectsStays(StaysDigest),
     /// Right behind the hello, and whenever it changes.
@@ -144,7 +146,7 @@ impl ToHub {
                 change.is_by(site, key, origin)
             }
             // Only the ledger knows whose signature an application needs.
-            Self::Apply(_) | Self::OldHubsOff => true,
+            Self::Apply(_) | Self::OldHubsOff | Self::WriteOff(_) => true,
             Self::Kept(_) | Self::Ended(_) | Self::RosterPartReceived | Self::NothingRestored => {
                 true
             }

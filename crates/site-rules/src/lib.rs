@@ -474,10 +474,10 @@ impl Site {
         is_waiting || self.is_connected()
     }
 
-    /// See [`ToHub::OldHubsOff`]. Returns whether a leader can be told.
-    pub fn say_old_hubs_are_off(&mut self) -> bool {
+    /// Passes on an operator's word, such as [`ToHub::OldHubsOff`]. Returns whether a leader can be told.
+    pub fn pass_on(&mut self, word: ToHub) -> bool {
         if self.is_connected() {
-            self.core.send(ToHub::OldHubsOff);
+            self.core.send(word);
         }
         self.is_connected()
     }

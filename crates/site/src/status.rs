@@ -114,6 +114,12 @@ impl Site {
             .await
     }
 
+    /// Whether `site` was a member, and has been removed.
+    pub async fn is_removed(&self, site: SiteId) -> Result<bool, Error> {
+        self.with_rules(move |rules| rules.membership().is_removed(site))
+            .await
+    }
+
     /// What people call those hospitals that have a name.
     pub async fn names(&self) -> Result<BTreeMap<SiteId, HospitalName>, Error> {
         let mut names = self.config.trust.names.clone();

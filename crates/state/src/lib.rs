@@ -315,6 +315,7 @@ impl State {
             }
             Event::Moved(run) => self.note_move(log_index, *run),
             Event::LeftOldHubs(runs) => self.leave_old_hubs(runs),
+            Event::WriteOff { site } => self.write_off(log_index, *site),
             Event::HoldFences => self.hold_fences(),
             Event::ReleaseFences => self.release_fences(log_index),
             Event::EarlierFenceHolds(holds) => self.inherit_fence_holds(*holds),

@@ -233,7 +233,8 @@ fn roster_warning(leaving: &overview::Standing) -> Option<&'static str> {
              will stop waiting for that, so agree only if no hub's disk was rolled back"
         }
         false => {
-            ". Its roster is unknown, and no erasure will complete until it has given that back"
+            ". Its roster is unknown, and no erasure will complete until it has given that back, unless \
+             it has never started or an operator writes it off. Certificates then name it as unsure"
         }
     })
 }

@@ -31,25 +31,39 @@ pub async fn consent(
         accept,
         nothing_restored,
         old_hubs_off,
+        write_off,
     } = recovery;
     let consents = !without.is_empty() || accept.is_some();
-    if old_hubs_off {
-        if consents || nothing_restored {
-            return Err(Refusal::Invalid(
-                "`old_hubs_off` goes with no other field".into(),
-            ));
+    let words = [
+        ("nothing_restored", nothing_restored),
+        ("old_hubs_off", old_hubs_off),
+        ("write_off", write_off.is_some()),
+    ];
+    let mut given = words.iter().filter(|(_, is_given)| *is_given);
+    if let Some((word, _)) = given.next().filter(|_| consents || given.next().is_some()) {
+        let refusal = format!("`{word}` goes with no other field");
+        return Err(Refusal::Invalid(refusal));
+    }
+    if let Some(name) = write_off {
+        let removed = name.parse();
+        let removed: SiteId = removed
+            .map_err(|_| Refusal::Invalid("`write_off` must be a name such as site-3".into()))?;
+        if !app.site.is_removed(removed).await? {
+            let refusal = format!("{removed} is no removed hospital, so it cannot be written off");
+            return Err(Refusal::Invalid(refusal));
         }
+        let event = Event::new(Action::RecoveryConsented, &caller.name);
+        let event = event.detail(&format!("writing off the roster of {removed}"));
+        on_record(&app, event, || app.site.write_off_roster(removed)).await?;
+        return Ok(StatusCode::ACCEPTED);
+    }
+    if old_hubs_off {
         let event = Event::new(Action::RecoveryConsented, &caller.name);
         let event = event.detail("stating that the old hubs are off");
         on_record(&app, event, || app.site.say_old_hubs_are_off()).await?;
         return Ok(StatusCode::ACCEPTED);
     }
     if nothing_restored {
-        if consents {
-            return Err(Refusal::Invalid(
-                "`nothing_restored` goes with no other field".into(),
-            ));
-        }
         let event = Event::new(Action::RecoveryConsented, &caller.name);
         let event = event.detail("stating that no disk was restored");
         on_record(&app, event, || app.site.say_nothing_was_restored()).await?;

@@ -717,6 +717,11 @@ pub struct Recovery {
     /// without the hospitals that have not been heard since. It consents to no recovery, so give no other field.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub old_hubs_off: bool,
+    /// A removed hospital whose roster is unknown, and that will never give it back. Erasures then complete without
+    /// it, and name it in `unsure_sites`. It consents to no recovery, so give no other field.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(example = "site-3")]
+    pub write_off: Option<String>,
 }
 
 /// A site as people are shown it: `St Mary's (site-1)`, or `site-1` if it has no name.

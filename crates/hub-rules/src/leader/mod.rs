@@ -16,6 +16,7 @@ mod stopping;
 mod taking_calls;
 mod versions;
 mod welcome;
+mod written_off;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
@@ -76,6 +77,8 @@ pub(super) struct LeaderState {
     consent: Consent,
     left_out: LeftOut,
     returning_rosters: ReturningRosters,
+    /// The hospital whose roster an operator has asked to write off.
+    to_write_off: Option<SiteId>,
     quotas: Quotas,
     receipt_key: ReceiptKey,
     welcomes: Welcomes,
@@ -140,6 +143,7 @@ impl LeaderState {
             consent: Consent::default(),
             left_out: LeftOut::default(),
             returning_rosters: ReturningRosters::default(),
+            to_write_off: None,
             quotas: Quotas::new(settings.allowance),
             receipt_key: settings.receipt_key,
             welcomes: Welcomes::default(),

@@ -102,6 +102,7 @@ impl LeaderState {
                 .roster_to_copy()
                 .map(|site| Event::CopyRoster { site });
             entry.events.extend(copying);
+            entry.events.extend(self.write_off(state));
             entry.events.extend(self.quotas.take_notes(now));
             if state.erasures().has_unjudged() {
                 entry.events.push(Event::Judge(STEP_ERASURES));

@@ -139,6 +139,11 @@ impl LeaderState {
                 self.leases.are_old_hubs_off |= state.belongs(site) && state.waits_for_old_hubs();
                 true
             }
+            ToHub::WriteOff(_) if !state.belongs(site) => true,
+            ToHub::WriteOff(removed) => {
+                self.to_write_off = Some(removed);
+                true
+            }
             ToHub::Unpaused => {
                 self.laggards.forgive_silences(site);
                 true

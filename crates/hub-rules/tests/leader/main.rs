@@ -88,3 +88,4 @@ mod unsourced_links;
 mod unwritten;
 mod vocabulary;
 mod wide_storms;
+mod written_off;

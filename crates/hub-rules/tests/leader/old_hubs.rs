@@ -3,6 +3,7 @@
 use tamsin_hub_rules::Hub;
 use tamsin_protocol::*;
 
+use crate::copies::vouch;
 use crate::keepers::hello_of;
 use crate::script::*;
 
@@ -88,11 +89,10 @@ fn the_operators_word_ends_the_wait_one_lease_later() {
 fn stage_after_recovering(hub: Hub, lost: &Script) -> Stage {
     let mut script = Script::of(hub, &past().entries);
     OTHERS.iter().for_each(|&it| script.show(lost.memory(it)));
+    script.pass(LEASE_MS + 500, &[]);
     for site in OTHERS {
-        script.show(lost.memory(site));
         script.call(site, Call::RestoreRequests(lost.readable(site)));
-        let excused = vec![SiteId(AWAY)];
-        script.call(site, Call::Vouch { excused });
+        vouch(&mut script, site, &[AWAY]);
     }
     script.pass(2 * LEASE_MS, &[]);
     (OTHERS.iter()).for_each(|&site| script.hello(site, 0, None));

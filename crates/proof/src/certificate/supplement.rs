@@ -75,8 +75,8 @@ impl Certificate {
         let unsure = (!unsure.is_empty()).then(|| {
             format!(
                 "{} had lost records and could not say whose, or held some that an earlier release \
-                 may have stored under a wrong spelling of their id. If the patient's turn up there, \
-                 they are erased under an addendum.{advice}",
+                 may have stored under a wrong spelling of their id, or was removed without saying \
+                 whom it held. If the patient's turn up there, they are erased under an addendum.{advice}",
                 unsure.join(", ")
             )
         });

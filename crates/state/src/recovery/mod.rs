@@ -49,6 +49,8 @@ pub(crate) struct Recovery {
     pub(crate) guards: Guards,
     pub(crate) keepers_word: KeepersWord,
     pub(crate) unknown_losses: Doubts,
+    /// See [`Event::WriteOff`](tamsin_protocol::Event::WriteOff).
+    pub(crate) written_off: Doubts,
     pub(crate) unexplained: UnexplainedPatients,
     /// See [`Event::UnexplainedNumbers`](tamsin_protocol::Event::UnexplainedNumbers).
     pub(crate) sites_with_unexplained_numbers: BTreeSet<SiteId>,
@@ -91,6 +93,7 @@ impl Recovery {
             guards: Guards::default(),
             keepers_word: KeepersWord::default(),
             unknown_losses: Doubts::default(),
+            written_off: Doubts::default(),
             unexplained: UnexplainedPatients::default(),
             sites_with_unexplained_numbers: BTreeSet::new(),
             unshown_trails: BTreeSet::new(),

@@ -1,6 +1,6 @@
 //! `tamsin recover`.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::future::{join_all, select_ok};
@@ -45,6 +45,10 @@ pub struct Args {
     /// serving erased patients
     #[arg(long, conflicts_with_all = ["without", "accept", "nothing_restored", "confirm", "dismiss"])]
     old_hubs_off: bool,
+    /// Stop waiting for the roster of this removed hospital, which can never run again. Erasures then
+    /// complete without it, and their certificates say that it may still have the patient
+    #[arg(long, value_name = "SITE", conflicts_with_all = ["without", "accept", "nothing_restored", "old_hubs_off", "confirm", "dismiss"])]
+    write_off: Option<SiteId>,
     /// Accept the decisions that this site contests, by the fingerprint in its status. First ask
     /// the other hospitals whether they made them
     #[arg(long, value_name = "FINGERPRINT")]
@@ -67,10 +71,22 @@ pub async fn run(args: Args) -> Result<()> {
         accept: args.accept,
         nothing_restored: args.nothing_restored,
         old_hubs_off: args.old_hubs_off,
+        write_off: args.write_off.map(|site| site.to_string()),
     };
     let mut sites = args.target.sites()?;
     if args.old_hubs_off {
-        return state_that_old_hubs_are_off(&sites, &recovery, args.wait).await;
+        let is_noted = |all: &[SiteOverview]| with_old_hubs(all).is_none();
+        give_word(&sites, &recovery, args.wait, is_noted).await?;
+        println!("Erasures no longer wait for the old hubs.");
+        return Ok(());
+    }
+    if let Some(name) = &recovery.write_off {
+        let is_known = |it: &SiteOverview| {
+            it.site == *name && it.state == Presence::Removed && it.roster == RosterState::Known
+        };
+        give_word(&sites, &recovery, args.wait, |all| all.iter().any(is_known)).await?;
+        println!("Erasures no longer wait for the roster of {name}.");
+        return Ok(());
     }
     sites.retain(|site| {
         !recovery
@@ -135,33 +151,36 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-/// One hospital's word is enough. It is repeated until the ledger has it, since a leader may die first.
-async fn state_that_old_hubs_are_off(
+/// One hospital's `word` is enough. It is repeated until the ledger has it, since a leader may die first.
+async fn give_word(
     sites: &[Client],
     word: &Recovery,
     wait: Duration,
+    is_noted: impl Fn(&[SiteOverview]) -> bool,
 ) -> Result<()> {
-    let state = async |site: &Client| {
-        let awaited = async || {
-            Ok::<_, anyhow::Error>(with_old_hubs(
-                &site.get::<Network>("/v1/network").await?.sites,
-            ))
-        };
-        if awaited().await?.is_some() {
+    let give_at = async |site: &Client| {
+        let network = site.get::<Network>("/v1/network").await?;
+        let is_noted = is_noted(&network.sites);
+        if !is_noted {
             let request = site.request(Method::POST, "/v1/recovery");
             site.send(request.json(word)).await?;
         }
-        ensure!(awaited().await?.is_none(), "the ledger has yet to note it");
-        Ok(())
+        Ok::<_, tamsin_client::Error>(is_noted)
     };
-    let at_any = || async {
-        let stated = select_ok(sites.iter().map(|site| Box::pin(state(site))));
-        stated.await.map(drop)
-    };
-    let stated = eventually("the hubs", wait, at_any).await;
-    stated.context(Exit::TryAgain("no leader has taken your word".into()))?;
-    println!("Erasures no longer wait for the old hubs.");
-    Ok(())
+    let deadline = Instant::now() + wait;
+    loop {
+        match select_ok(sites.iter().map(|site| Box::pin(give_at(site)))).await {
+            Ok((true, _)) => return Ok(()),
+            Err(error) if error.status().is_some_and(|it| it < 500) => return Err(error.into()),
+            last if Instant::now() >= deadline => {
+                let cause = last
+                    .err()
+                    .map_or(anyhow!("too few keepers may be up"), Into::into);
+                return Err(cause.context(Exit::TryAgain("the ledger has yet to note that".into())));
+            }
+            _ => tokio::time::sleep(LOOK_EVERY).await,
+        }
+    }
 }
 
 /// What an operator must know if the hubs' old machines may be granting leases to some of the `sites`.

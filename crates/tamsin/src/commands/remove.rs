@@ -59,7 +59,8 @@ pub async fn run(
         ),
         Some(RosterState::Unknown) => eprintln!(
             "The roster of {hospital} is unknown. Even once it is removed, no erasure completes \
-             until it has given that back."
+             until it has given that back, unless it has never started or is written off with \
+             `tamsin recover --write-off`. Certificates then name it as unsure."
         ),
         Some(RosterState::Known) | None => {}
     }

@@ -242,7 +242,8 @@ fn roster_concern(roster: RosterState) -> Option<&'static str> {
         ),
         RosterState::Unknown => Some(
             "has not given back its roster. It must run, and if its status says so, its operator \
-             must run `tamsin recover` there",
+             must run `tamsin recover` there. If it never can, remove it and then run `tamsin recover \
+             --write-off`",
         ),
     }
 }

@@ -486,6 +486,7 @@ impl State {
         let Some(CompletionTimes { completed_ms, .. }) = self.earlier_completion(pseudonym) else {
             let mut sites = self.recovery.unknown_losses.as_of(completed);
             sites.extend(self.sites_unexplained_for(pseudonym, completed));
+            sites.extend(self.recovery.written_off.as_of(completed));
             return Vec::from_iter(BTreeSet::from_iter(sites));
         };
         let through = if completed == 0 {

@@ -131,6 +131,7 @@ impl State {
         self.erasures.stop_leaving_out(site);
         self.erasures.trust_roster(log_index, site);
         self.recovery.keepers_word.returned_rosters.remove(&site);
+        self.recovery.written_off.note(log_index, site, false);
         self.settle_retractions();
     }
 

@@ -12,3 +12,4 @@ pub(crate) mod recorded_persons;
 pub(crate) mod removed_rosters;
 pub(crate) mod restating;
 pub(crate) mod unexplained;
+pub(crate) mod written_off;

@@ -16,7 +16,9 @@ const PATIENTS_MAX: usize = 2_000_000;
 impl State {
     /// Whether `site` is removed, and its roster is not lost.
     pub fn has_final_roster(&self, site: SiteId) -> bool {
-        !self.belongs(site) && !self.erasures.unknown_rosters().contains(&site)
+        !self.belongs(site)
+            && !self.erasures.unknown_rosters().contains(&site)
+            && !self.is_written_off(site)
     }
 
     /// A removed hospital whose roster is final, and not yet in the history that the keepers save.
