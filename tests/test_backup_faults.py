@@ -468,6 +468,7 @@ def test_an_erasure_removes_a_standby_whose_file_cannot_be_read_just_then(with_s
     net, patient = with_standby
     eventually(lambda: status(net).get("standby"))
     (file := net.folder / SITE / "standby.json").write_text("damaged")
+    assert (net.folder / SITE / "standby-stamp" / file.name).exists()
     eventually(lambda: "standby.json is damaged" in str(status(net)))
     net.erase(SITE, [patient])
     assert not list((net.folder / SITE).rglob(file.name))

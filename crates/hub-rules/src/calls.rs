@@ -71,7 +71,9 @@ impl EntryBuilder<'_> {
             } => {
                 // Or any member could give every erasure an addendum, by claiming to hold its patient.
                 let is_settled = |&id: &Pseudonym| {
-                    !self.unnoted.contains(&site) && !self.state.erasures().may_turn_up(site, id)
+                    !self.unnoted.contains(&site)
+                        && !self.state.erasures().may_turn_up(site, id)
+                        && !self.state.is_written_off(site)
                 };
                 let settled = pseudonyms.iter().copied().filter(is_settled).collect_vec();
                 (self.refuse_the_erased(&settled)).and_then(|()| {

@@ -59,8 +59,7 @@ fn one_that_a_recovery_left_out_needs_its_removal_and_an_operators_word_and_may_
     assert_eq!(status.unsure, [SiteId(GONE)]);
 
     script.show(lost.memory(GONE));
-    let reply = script.restore(GONE, PATIENT);
-    assert_eq!(reply, Some(Reply::Erased(vec![PATIENT])));
+    assert_eq!(script.restore(GONE, PATIENT), Some(Reply::Done));
     vouch(&mut script, GONE, &[]);
     let status = script.status(PATIENT).unwrap();
     assert_eq!(status.unsure, [SiteId(GONE)]);

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Write};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -227,7 +227,10 @@ impl Standby {
             return Ok(());
         }
         _ = fs::create_dir(&folder);
-        write(&folder, MODEL_FILE, contents)
+        let path = folder.join(MODEL_FILE);
+        let fill = |file: &mut File| file.write_all(text_of(contents).as_bytes());
+        let written = tamsin_files::replace(&path, &path.with_extension("new"), fill);
+        (written.map(drop)).map_err(|error| StandbyError::File(MODEL_FILE, error))
     }
 
     /// Every standby that was ever installed in a site's folder, by its version.
@@ -315,9 +318,12 @@ fn read<T: Serialize + DeserializeOwned>(
     }
 }
 
-fn write(folder: &Path, name: &str, contents: &impl Serialize) -> Result<(), StandbyError> {
+fn text_of(contents: &impl Serialize) -> String {
     let checksum = checksum(contents);
-    let text = serde_json::to_string(&Checked { checksum, contents });
-    let text = text.expect("plain data can be encoded");
+    serde_json::to_string(&Checked { checksum, contents }).expect("plain data can be encoded")
+}
+
+fn write(folder: &Path, name: &str, contents: &impl Serialize) -> Result<(), StandbyError> {
+    let text = text_of(contents);
     Ok(tamsin_node::replace_file(&folder.join(name), &text)?)
 }
