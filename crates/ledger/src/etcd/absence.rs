@@ -4,19 +4,38 @@
 //! touch from before they were written until etcd was back. It may have missed the
 //! warning of a hub that went back, and an external etcd warns nobody, so it goes by the time. Of three
 //! hubs with members, it first holds its writes for a moment, in which all can say that they are intact.
+//!
+//! A hub that sees every member running all the while has missed no rollback, however long its writes take.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
+use tokio::time::sleep;
+
+use super::Replica;
 
 /// A rollback of etcd takes longer than this, since a member that may have gone back waits so long.
 /// An ordinary election does not.
 pub(super) const ABSENCE: Duration = Duration::from_secs(4);
 /// How long the hubs have to say that they are intact.
 const EXPLANATION: Duration = Duration::from_secs(3);
+const WATCH_EVERY: Duration = Duration::from_millis(250);
+
+/// Notes for how long all the members have been running, until dropped.
+pub(super) async fn watch_members(replica: Arc<Replica>) {
+    loop {
+        sleep(WATCH_EVERY).await;
+        if let Some(at) = replica.delay.all_answered_at() {
+            replica.view().absence.see_all_members(at);
+        }
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Absence {
+    /// From when to when no member has been silent for as long as a rollback takes.
+    all_running: Option<(Duration, Duration)>,
     /// When the last write began that brought this hub level with etcd. A read may be stale.
     level_at: Option<Duration>,
     /// When one ended that nobody was told of.
@@ -53,8 +72,17 @@ impl Absence {
         self.ended_at.is_some() || self.is_under_way()
     }
 
+    /// Every member has answered at or after `at`.
+    fn see_all_members(&mut self, at: Duration) {
+        let unbroken = self.all_running.filter(|&(_, to)| now() < to + ABSENCE);
+        self.all_running = Some((unbroken.map_or_else(now, |(from, _)| from), at));
+    }
+
     fn is_under_way(&self) -> bool {
-        self.level_at.is_some_and(|at| now() >= at + ABSENCE)
+        self.level_at.is_some_and(|level_at| {
+            let running = self.all_running.filter(|&(from, _)| from <= level_at);
+            now() >= running.map_or(level_at, |(_, to)| to.max(level_at)) + ABSENCE
+        })
     }
 }
 

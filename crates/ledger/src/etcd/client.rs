@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use tokio::sync::watch;
@@ -31,8 +31,10 @@ pub(crate) struct Client {
     channels: Arc<[Channel]>,
     /// The member to try first.
     preferred: Arc<AtomicUsize>,
-    /// Changes whenever etcd is seen to have a new leader.
-    elections: watch::Sender<()>,
+    /// Changes whenever etcd is seen to have a new leader, and names the member to try first then.
+    elections: watch::Sender<usize>,
+    /// How much longer each attempt is waited for, in milliseconds.
+    slack_ms: Arc<AtomicU64>,
 }
 
 impl Client {
@@ -55,6 +57,7 @@ impl Client {
             channels,
             preferred: Arc::default(),
             elections: watch::Sender::default(),
+            slack_ms: Arc::default(),
         })
     }
 
@@ -62,7 +65,16 @@ impl Client {
         self.channels.len()
     }
 
-    pub fn prefer(&self, member: usize) {
+    /// Tries `member` first, now and after each election. One that has answered since may have been the leader.
+    pub fn settle_on(&self, member: usize) {
+        self.prefer(member);
+        self.elections.send_if_modified(|home| {
+            *home = member;
+            false
+        });
+    }
+
+    fn prefer(&self, member: usize) {
         self.preferred.store(member, Ordering::Relaxed);
     }
 
@@ -77,7 +89,16 @@ impl Client {
     /// Has each call that is under way start its round of the members again, because etcd has a new
     /// leader and has dropped whatever it had forwarded to the old one.
     pub fn repeat_pending_calls(&self) {
-        self.elections.send_replace(());
+        self.elections.send_modify(|_| ());
+    }
+
+    /// Waits this much longer for every answer, since the members' disks are slow.
+    pub fn set_slack(&self, slack: Duration) {
+        (self.slack_ms).store(slack.as_millis() as u64, Ordering::Relaxed);
+    }
+
+    fn slack(&self) -> Duration {
+        Duration::from_millis(self.slack_ms.load(Ordering::Relaxed))
     }
 
     /// Asks one member, once.
@@ -102,7 +123,7 @@ impl Client {
                 .map(tonic::Response::into_inner)
                 .map_err(|status| status.message().to_owned())
         };
-        let reply = timeout(limit, call)
+        let reply = timeout(limit + self.slack(), call)
             .await
             .unwrap_or_else(|_| Err("no answer in time".into()));
         reply.map_err(|why| Error::Unavailable(format!("etcd member {}: {why}", member + 1)))
@@ -136,7 +157,7 @@ impl Client {
         gap: Duration,
         limit: Duration,
     ) -> Result<C::Reply, Error> {
-        let (first, members) = (self.preferred.load(Ordering::Relaxed), self.channels.len());
+        let (mut first, members) = (self.preferred.load(Ordering::Relaxed), self.channels.len());
         let deadline = Instant::now() + limit;
         let (mut attempts, mut elections) = (JoinSet::new(), self.elections.subscribe());
         let (mut attempt, mut failures) = (0, BTreeMap::new());
@@ -166,13 +187,27 @@ impl Client {
                     },
                     () = sleep_until(next) => break,
                     _ = elections.changed() => {
-                        attempt = 0;
+                        (first, attempt) = (*elections.borrow(), 0);
                         break;
                     }
                 }
             }
             if Instant::now() >= deadline {
                 break;
+            }
+        }
+        // No attempt begins this late, since etcd could have been rolled back meanwhile.
+        let mut slack = std::pin::pin!(sleep_until(deadline + self.slack()));
+        loop {
+            tokio::select! {
+                biased;
+                () = &mut slack => break,
+                _ = elections.changed() => break,
+                ended = attempts.join_next() => match ended {
+                    Some(Ok((_, Ok(reply)))) => return Ok(reply),
+                    Some(_) => {}
+                    None => break,
+                }
             }
         }
         Err(unavailable(failures.into_values()))

@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use super::absence;
 use super::client::Client;
 use super::wire::MemberList;
 use crate::error::At;
@@ -26,25 +27,32 @@ const PROBE_EVERY: Duration = Duration::from_millis(250);
 /// moves the mean little, and a probe that hangs keeps counting.
 const SAMPLE_MAX: Duration = Duration::from_millis(600);
 const SAMPLES: usize = 8;
+/// A disk is slow if each of its last three syncs has taken this long.
+const SLOW_SYNC: Duration = Duration::from_millis(400);
 
 /// The times of the latest probes of one thing.
 #[derive(Default)]
-struct Gauge(Mutex<VecDeque<Duration>>);
+struct Gauge {
+    samples: Mutex<VecDeque<Duration>>,
+    /// When each of the last three probes that succeeded began and ended, the newest first.
+    successes: Mutex<[Option<(Duration, Duration)>; 3]>,
+}
 
 impl Gauge {
     fn add(&self, sample: Duration) {
-        let mut samples = locked(&self.0);
+        let mut samples = locked(&self.samples);
         samples.truncate(SAMPLES - 1);
         samples.push_front(sample.min(SAMPLE_MAX));
     }
 
     fn mean(&self) -> Option<Duration> {
-        let samples = locked(&self.0);
+        let samples = locked(&self.samples);
         (samples.len() == SAMPLES).then(|| samples.iter().sum::<Duration>() / SAMPLES as u32)
     }
 
     async fn keep_probing<F: Future<Output = Result<(), Error>>>(&self, probe: impl Fn() -> F) {
         loop {
+            let first_began_at = absence::now();
             let (mut began_at, mut probing) = (Instant::now(), std::pin::pin!(probe()));
             let outcome = loop {
                 match timeout(SAMPLE_MAX, &mut probing).await {
@@ -53,6 +61,11 @@ impl Gauge {
                 }
                 began_at = Instant::now();
             };
+            if outcome.is_ok() {
+                let mut successes = locked(&self.successes);
+                successes.rotate_right(1);
+                successes[0] = Some((first_began_at, absence::now()));
+            }
             self.add(outcome.map_or(SAMPLE_MAX, |()| began_at.elapsed()));
             sleep(PROBE_EVERY).await;
         }
@@ -98,6 +111,19 @@ impl Delay {
             });
         }
         delay
+    }
+
+    /// How long this hub's syncs take, if they are slow.
+    pub fn slow_sync(&self) -> Option<Duration> {
+        let successes = *locked(&self.disk.successes);
+        let times = successes.map(|it| it.map(|(began_at, ended_at)| ended_at - began_at));
+        (times.into_iter().min()?).filter(|&least| least >= SLOW_SYNC)
+    }
+
+    /// A time at or after which every member has answered.
+    pub fn all_answered_at(&self) -> Option<Duration> {
+        let newest = |line: &Arc<Gauge>| Some(locked(&line.successes)[0]?.0);
+        self.lines.iter().map(newest).min()?
     }
 
     /// Bounds on the time of a sync, and of a round trip to as many members as a write needs. Nothing until

@@ -150,7 +150,8 @@ impl Etcd {
         let (hub, hubs, pem) = (member.hub, member.members.len() as u8, member.tls.read()?);
         let client = Client::new(member.members.iter().map(Address::client_url), Some(&pem))?;
         let archive = open_archive(dir.clone(), hub, hubs, witness).await?;
-        let supervisor = Supervisor::new(dir.clone(), member, &pem, client.clone()).await?;
+        let supervisor =
+            Supervisor::new(dir.clone(), member, &pem, client.clone(), archive.clone()).await?;
         let mut ledger = Self::start(
             (hub, hubs),
             dir,
@@ -192,7 +193,7 @@ impl Etcd {
         (hub, hubs): (u8, u8),
         dir: PathBuf,
         (client, federation): (Client, Option<&str>),
-        archive: Archive,
+        archive: Arc<Archive>,
         losses: Losses,
         member: Option<Arc<Signals>>,
     ) -> Self {
@@ -204,7 +205,6 @@ impl Etcd {
             None => parts::EXTERNAL_PARTS_MAX,
         };
         let store = Store::new(Guarded::new(client, federation), parts_max);
-        let archive = Arc::new(archive);
         let replica = Arc::new(Replica {
             hub,
             hubs,
@@ -223,6 +223,8 @@ impl Etcd {
         workers.spawn(loan::lend(replica.clone()));
         let (other_matters, calls) = mpsc::channel(hubs.into());
         if let Some(member) = replica.member.clone() {
+            workers.spawn(direct::tell_of_slow_syncs(replica.clone(), member.clone()));
+            workers.spawn(absence::watch_members(replica.clone()));
             workers.spawn(direct::answer_calls(replica.clone(), member, other_matters));
         }
         let scrubbed = replica.clone();
@@ -246,13 +248,18 @@ async fn open_archive(
     hub: u8,
     hubs: u8,
     witness: Option<WitnessFile>,
-) -> Result<Archive, Error> {
+) -> Result<Arc<Archive>, Error> {
     if !(1..=hubs).contains(&hub) {
         return Err(Error::Settings(format!(
             "the ledger's settings name hub {hub}, but there are {hubs} hubs"
         )));
     }
-    blocking(move || Archive::open(&dir, Role::Replica)?.witnessed(witness)).await
+    blocking(move || {
+        Archive::open(&dir, Role::Replica)?
+            .witnessed(witness)
+            .map(Arc::new)
+    })
+    .await
 }
 
 #[async_trait]

@@ -5,6 +5,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use tokio::task::JoinSet;
+
 use super::catch_up::CatchUp;
 use super::lag::Lag;
 use super::loss::{archived_epoch, mark_cut};
@@ -36,6 +38,7 @@ struct Upkeep {
     lag: Lag,
     served_at: Option<Instant>,
     trimmed_at: Instant,
+    trimming: JoinSet<Result<(), Error>>,
     /// How many entries were safe on a majority at each of the last few trims, oldest first.
     safe_history: VecDeque<u64>,
 }
@@ -50,6 +53,7 @@ pub(super) async fn run(replica: Arc<Replica>) {
         lag: Lag::default(),
         served_at: None,
         trimmed_at: Instant::now(),
+        trimming: JoinSet::new(),
         safe_history: VecDeque::from([0; GRACE_TRIMS]),
     };
     let (mut complained_at, mut made_room_at) = (Instant::now(), None::<Instant>);
@@ -69,11 +73,11 @@ pub(super) async fn run(replica: Arc<Replica>) {
             // An etcd that stays full would otherwise be defragmented without a pause.
             if quota::is_full(error) && made_room_at.is_none_or(|at| at.elapsed() > COMPLAIN_EVERY)
             {
-                made_room_at = Some(Instant::now());
                 tracing::warn!("etcd has reached its quota, so this hub makes room in it");
                 if let Err(error) = upkeep.replica.store.0.make_room().await {
                     tracing::warn!(%error, "cannot make room in etcd");
                 }
+                made_room_at = Some(Instant::now());
             }
             // A lone member still knows what was committed, and the archive may soon be the only
             // copy.
@@ -127,7 +131,7 @@ impl Upkeep {
                     self.explain_absence(head.tip);
                 }
                 self.dissolve_if_unreachable(head.tip).await?;
-                self.trim(&survey).await?;
+                self.trim(&survey);
             }
             None => self.found(status.tip, survey).await?,
         }
@@ -252,9 +256,15 @@ impl Upkeep {
     }
 
     /// Deletes from etcd what every archive has, or what a majority of them has had for a while.
-    async fn trim(&mut self, survey: &Survey) -> Result<(), Error> {
-        if self.trimmed_at.elapsed() < TRIM_EVERY {
-            return Ok(());
+    ///
+    /// The rounds go on meanwhile. A compaction that a dying leader has dropped is not repeated, and a new
+    /// leader cannot act until this hub's next status is in.
+    fn trim(&mut self, survey: &Survey) {
+        if let Some(Ok(Err(error))) = self.trimming.try_join_next() {
+            tracing::debug!(%error, "cannot trim etcd this time");
+        }
+        if self.trimmed_at.elapsed() < TRIM_EVERY || !self.trimming.is_empty() {
+            return;
         }
         self.trimmed_at = Instant::now();
         let mut safe: Vec<u64> = self
@@ -267,12 +277,11 @@ impl Upkeep {
         let long_on_majority = self.safe_history.pop_front().unwrap_or(0).min(on_majority);
         let first_voter = locked(&self.replica.roll).voters().next();
         if first_voter.map(|(hub, _)| hub) == Some(self.replica.hub) {
-            self.replica
-                .store
-                .trim(on_all.max(long_on_majority))
-                .await?;
-            self.replica.store.compact(survey.revision).await?;
+            let (store, revision) = (self.replica.store.clone(), survey.revision);
+            self.trimming.spawn(async move {
+                store.trim(on_all.max(long_on_majority)).await?;
+                store.compact(revision).await
+            });
         }
-        Ok(())
     }
 }

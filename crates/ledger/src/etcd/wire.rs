@@ -44,6 +44,7 @@ macro_rules! messages {
 
 messages! {
     Header {
+        cluster_id: u64 = (uint64, tag = 1),
         member_id: u64 = (uint64, tag = 2),
         revision: i64 = (int64, tag = 3),
     }

@@ -16,7 +16,7 @@ use futures_util::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::member::Signals;
 use super::{Replica, Vouched};
@@ -27,6 +27,7 @@ pub(super) use sending::answer_calls;
 /// So many messages may wait between the line and the disk, at either end.
 const MESSAGES_QUEUED: usize = 16;
 const CALL_PATIENCE: Duration = Duration::from_secs(3);
+const TELL_EVERY: Duration = Duration::from_secs(1);
 /// A hub that had nothing to give is not called again for this long.
 const REST: Duration = Duration::from_secs(30);
 
@@ -36,6 +37,8 @@ enum Opening {
     Archive(Request),
     /// See [`Ledger::call_others`](crate::Ledger::call_others).
     OtherMatter,
+    /// The syncs of the hub with this number take so long.
+    SlowSyncs(u8, Duration),
 }
 
 /// Asks for the entries from one tip to another. A hub whose archive does not pass through `target`
@@ -144,6 +147,22 @@ pub(super) async fn call_others(replica: &Replica, member: &Signals) -> Vec<Conv
     rank(replica, member, &mut hubs).await;
     let calls = (hubs.into_iter()).map(|hub| call(member, hub, Opening::OtherMatter));
     join_all(calls).await.into_iter().flatten().collect()
+}
+
+/// Tells every hub's supervisor while this hub's disk is slow, until dropped. etcd may be unable to carry that.
+pub(super) async fn tell_of_slow_syncs(replica: Arc<Replica>, member: Arc<Signals>) {
+    loop {
+        sleep(TELL_EVERY).await;
+        if let Some(sync) = replica.delay.slow_sync() {
+            member.slow_syncs.note(replica.hub, sync);
+            let others = (1..=replica.hubs).filter(|&hub| hub != replica.hub);
+            let tell = async |hub| {
+                let told = call(&member, hub, Opening::SlowSyncs(replica.hub, sync));
+                _ = timeout(TELL_EVERY, async { told.await?.finish().await }).await;
+            };
+            join_all(others.map(tell)).await;
+        }
+    }
 }
 
 async fn fetch(

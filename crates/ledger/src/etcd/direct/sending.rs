@@ -49,9 +49,16 @@ async fn answer(
     other_matters: mpsc::Sender<Conversation>,
 ) -> io::Result<()> {
     let mut messages = Conversation::new(line);
-    let Opening::Archive(request) = messages.receive().await? else {
-        _ = other_matters.try_send(messages);
-        return Ok(());
+    let request = match messages.receive().await? {
+        Opening::Archive(request) => request,
+        Opening::OtherMatter => {
+            _ = other_matters.try_send(messages);
+            return Ok(());
+        }
+        Opening::SlowSyncs(hub, sync) => {
+            (replica.member.iter()).for_each(|member| member.slow_syncs.note(hub, sync));
+            return Ok(());
+        }
     };
     let has_target = async {
         while replica.archive.tip().length < request.target.length {

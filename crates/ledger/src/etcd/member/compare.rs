@@ -27,7 +27,7 @@ impl Supervisor {
                 Err(reason) => return reason,
                 Ok(false) => sleep(POLL_EVERY).await,
                 Ok(true) => {
-                    self.client.prefer(self.own);
+                    self.client.settle_on(self.own);
                     sleep(COMPARE_EVERY).await;
                 }
             }

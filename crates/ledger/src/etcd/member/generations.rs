@@ -7,7 +7,9 @@
 //! than its disk has must have forgotten something.
 //!
 //! A new cluster remembers no generations. So a new member begins at its hub's wall clock in seconds, which
-//! puts it ahead of any member that the same hub had in an earlier cluster.
+//! puts it ahead of any member that the same hub had in an earlier cluster. A clock may have gone back, though. So
+//! what a hub of another cluster remembers counts only if its archive has something that this hub's lacks. Otherwise
+//! nothing is gained by giving a member up for it.
 //!
 //! A hub that is out of reach may be the only one to remember that. So a member that starts without
 //! having heard all of them is *unchecked*, and first warns a majority. Nor does a hub always remember enough,
@@ -16,6 +18,8 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+
+use crate::archive::Tip;
 
 const ROLLED_BACK: &str = "its disk was rolled back: another hub remembers a later state of it";
 
@@ -32,6 +36,9 @@ pub(super) struct Gossip {
     warned_by: BTreeSet<usize>,
     /// Whether the sender has started a member since its own start.
     is_warm: bool,
+    /// The cluster of the sender's member, and the end of its archive.
+    cluster: Option<u64>,
+    tip: Tip,
 }
 
 /// What this hub knows of every member's generation.
@@ -50,6 +57,8 @@ pub(super) struct Generations {
     pub is_warm: bool,
     /// Whether another had, when it was first heard.
     has_heard_warm_hub: bool,
+    /// The id of the member's cluster, once it has a stamp.
+    pub cluster: Option<u64>,
 }
 
 impl Generations {
@@ -61,6 +70,7 @@ impl Generations {
             warned_by: BTreeSet::new(),
             is_warm: false,
             has_heard_warm_hub: false,
+            cluster: None,
             own,
             latest,
         }
@@ -90,7 +100,7 @@ impl Generations {
         self.warned.as_ref().map_or(0, BTreeSet::len)
     }
 
-    pub fn gossip(&self) -> Gossip {
+    pub fn gossip(&self, tip: Tip) -> Gossip {
         Gossip {
             from: self.own,
             stamped: self.is_stamped(),
@@ -98,10 +108,13 @@ impl Generations {
             is_warning: self.warned.is_some(),
             warned_by: self.warned_by.clone(),
             is_warm: self.is_warm,
+            cluster: self.cluster,
+            tip,
         }
     }
 
-    pub fn hear(&mut self, gossip: Gossip) {
+    /// `passes` says whether this hub's archive passes through a tip.
+    pub fn hear(&mut self, gossip: Gossip, passes: impl FnOnce(Tip) -> bool) {
         // A hub whose member has never voted remembers nothing, and cannot help to make a majority.
         if gossip.stamped && self.heard.insert(gossip.from) {
             self.has_heard_warm_hub |= gossip.is_warm;
@@ -115,6 +128,10 @@ impl Generations {
             true => self.warned_by.insert(gossip.from),
             false => self.warned_by.remove(&gossip.from),
         };
+        let clusters = self.cluster.zip(gossip.cluster);
+        if clusters.is_some_and(|(own, other)| own != other) && passes(gossip.tip) {
+            return;
+        }
         for (hub, generation) in gossip.latest.into_iter().enumerate() {
             self.note(hub, generation);
         }

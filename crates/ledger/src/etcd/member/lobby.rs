@@ -22,6 +22,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::generations::{Generations, Gossip};
 use super::tls::MutualTls;
+use crate::archive::Archive;
 use crate::{Address, locked};
 
 const WAITING: &[u8] = b"tamsin-waiting/1";
@@ -47,6 +48,7 @@ pub(super) struct Lobby {
     server: Arc<ServerConfig>,
     connector: TlsConnector,
     generations: watch::Sender<Generations>,
+    archive: Arc<Archive>,
     /// Set when another hub warns that its member will start unchecked.
     pub is_warned: Arc<AtomicBool>,
     /// When each host was last complained of.
@@ -54,7 +56,11 @@ pub(super) struct Lobby {
 }
 
 impl Lobby {
-    pub fn new(tls: &MutualTls, generations: watch::Sender<Generations>) -> Self {
+    pub fn new(
+        tls: &MutualTls,
+        generations: watch::Sender<Generations>,
+        archive: Arc<Archive>,
+    ) -> Self {
         let mut client = tls.client.clone();
         client.alpn_protocols = [WAITING, RESUMING, b"http/1.1", b"h2"]
             .map(<[u8]>::to_vec)
@@ -63,6 +69,7 @@ impl Lobby {
             server: tls.server.clone().into(),
             connector: Arc::new(client).into(),
             generations,
+            archive,
             is_warned: Arc::default(),
             complaints: Arc::default(),
         }
@@ -167,8 +174,8 @@ impl Lobby {
 
     /// Each side speaks before it listens, so a hub that has heard another has also told it.
     async fn exchange(&self, mut stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
-        let said = postcard::to_extend(&self.generations.borrow().gossip(), Vec::new())
-            .map_err(io::Error::other)?;
+        let said = self.generations.borrow().gossip(self.archive.tip());
+        let said = postcard::to_extend(&said, Vec::new()).map_err(io::Error::other)?;
         stream
             .write_all(&[&(said.len() as u16).to_be_bytes()[..], &said].concat())
             .await?;
@@ -177,7 +184,9 @@ impl Lobby {
         stream.read_exact(&mut heard).await?;
         let gossip: Gossip = postcard::from_bytes(&heard).map_err(io::Error::other)?;
         (self.is_warned).fetch_or(gossip.is_warning, Ordering::SeqCst);
-        self.generations.send_modify(|known| known.hear(gossip));
+        let passes = |tip| self.archive.passes(tip);
+        self.generations
+            .send_modify(|known| known.hear(gossip, passes));
         Ok(())
     }
 }

@@ -29,6 +29,7 @@ mod join;
 mod lead;
 mod lines;
 mod lobby;
+mod patience;
 mod process;
 mod repeats;
 mod rollback;
@@ -47,6 +48,7 @@ use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
+use crate::archive::Archive;
 use crate::etcd::client::Client;
 use crate::etcd::wire::{self, MemberList, Op, Txn};
 use crate::settings::Pem;
@@ -56,6 +58,7 @@ use gate::Gate;
 use generations::Generations;
 pub(crate) use lines::Line;
 use lobby::{Lobby, Presence};
+use patience::ELECTION_TIMEOUT;
 use process::{Bootstrap, Exit, Process, Program, listen_ip};
 pub(crate) use signals::Signals;
 use tls::MutualTls;
@@ -105,6 +108,8 @@ enum Ending {
     /// It does not answer, which says nothing against its data.
     Hung,
     GivenUp(&'static str),
+    /// It needs this other [election timeout](patience).
+    Paced(Duration),
 }
 
 impl Supervisor {
@@ -114,13 +119,14 @@ impl Supervisor {
         settings: Member,
         pem: &Pem,
         client: Client,
+        archive: Arc<Archive>,
     ) -> Result<Self, Error> {
         let own = usize::from(settings.hub - 1);
         let generations =
             watch::Sender::new(Generations::new(own, vec![0; settings.members.len()]));
         let tls = MutualTls::new(pem)?;
         tls::require_name(pem, &settings.members[own].host)?;
-        let lobby = Lobby::new(&tls, generations.clone());
+        let lobby = Lobby::new(&tls, generations.clone(), archive);
         let (addresses, is_warned) = (settings.members.clone(), lobby.is_warned.clone());
         let signals = Signals::new(client.clone(), own, addresses, &tls, is_warned);
         let supervisor = Self {
@@ -153,8 +159,10 @@ impl Supervisor {
     /// Keeps a member running, until dropped.
     pub async fn run(self) {
         let (mut failures, mut join_patience) = (0, STUCK_AFTER);
+        let mut election_timeout = ELECTION_TIMEOUT;
         loop {
-            if let Err(error) = self.run_member(&mut failures, &mut join_patience).await {
+            let run = self.run_member(&mut failures, &mut join_patience, &mut election_timeout);
+            if let Err(error) = run.await {
                 tracing::warn!(%error, "cannot start this hub's etcd member; trying again");
                 sleep(RETRY_AFTER).await;
             }
@@ -166,16 +174,20 @@ impl Supervisor {
         &self,
         failures: &mut u32,
         join_patience: &mut Duration,
+        election_timeout: &mut Duration,
     ) -> Result<(), Error> {
         let hubs = self.settings.members.len();
         // Until it has been compared with the others, this hub's own member is the last to be
         // asked.
-        self.client.prefer((self.own + 1) % hubs);
+        self.client.settle_on((self.own + 1) % hubs);
         let stamp = stamp::read(&self.dir).filter(|stamp| stamp.generations.len() == hubs);
         let generations = stamp
             .as_ref()
             .map_or(vec![0; hubs], |stamp| stamp.generations.clone());
         let mut generations = Generations::new(self.own, generations);
+        let dir = self.dir.clone();
+        let cluster = blocking(move || Ok(wal::cluster_id(&dir))).await?;
+        generations.cluster = cluster.filter(|_| stamp.is_some());
         generations.is_warm = self.generations.borrow().is_warm;
         self.generations.send_replace(generations);
         let is_new = stamp.is_none();
@@ -196,13 +208,18 @@ impl Supervisor {
             Gate::open(listener, &self.address().host, &self.tls, calls).map_err(|error| {
                 Error::Unavailable(format!("cannot answer at etcd's peer port: {error}"))
             })?;
-        let command =
-            self.program
-                .command(&self.settings, &self.dir, &bootstrap, gate.inner_address);
+        let command = self.program.command(
+            &self.settings,
+            &self.dir,
+            &bootstrap,
+            gate.inner_address,
+            *election_timeout,
+        );
         let mut process = Process::spawn(command).await?;
         let ending = tokio::select! {
             exit = process.exited() => Ending::Exited(exit),
             ending = self.watch(is_new, join_patience) => ending,
+            timeout = self.await_other_timeout(*election_timeout) => Ending::Paced(timeout),
             never = self.keep_observing() => match never {},
             never = self.note_version() => match never {},
             never = self.keep_claiming() => match never {},
@@ -224,6 +241,20 @@ impl Supervisor {
                 None
             }
             Ending::GivenUp(reason) => Some(reason),
+            Ending::Paced(timeout) => {
+                match timeout > ELECTION_TIMEOUT {
+                    true => tracing::warn!(
+                        ?timeout,
+                        "the hubs' disks are so slow that etcd keeps no leader; starting this hub's member again with a longer election timeout"
+                    ),
+                    false => tracing::info!(
+                        "the hubs' disks are quick again; starting this hub's etcd member with its usual election timeout"
+                    ),
+                }
+                (*election_timeout, *failures) = (timeout, 0);
+                self.client.set_slack(2 * (timeout - ELECTION_TIMEOUT));
+                None
+            }
         };
         match reason {
             Some(reason) => self.give_up(reason).await,

@@ -7,6 +7,7 @@ use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
 use tokio::sync::oneshot;
@@ -17,10 +18,7 @@ use crate::etcd::parts::MEMBER_PARTS_MAX;
 use crate::settings::url;
 use crate::{Address, Error, Member, blocking, locked};
 
-/// A follower calls an election after one to two of these without a heartbeat. Pre-vote means that
-/// it succeeds only if a majority has missed the leader too. The hubs wait a second for
-/// their own leader, and etcd's election should be over by then.
-const ELECTION_TIMEOUT_MS: u32 = 500;
+const HEARTBEAT_MS: u32 = 50;
 const LINES_KEPT: usize = 60;
 
 /// Which cluster a member with no data yet is part of. One that has data knows.
@@ -76,6 +74,7 @@ impl Program {
         dir: &Path,
         bootstrap: &Bootstrap,
         behind_gate: SocketAddr,
+        election_timeout: Duration,
     ) -> Command {
         let own = &settings.members[usize::from(settings.hub - 1)];
         let listen = listen_ip(own).to_string();
@@ -101,8 +100,11 @@ impl Program {
                 || "--initial-cluster-state=existing".to_owned(),
                 |token| format!("--initial-cluster-token={token}"),
             ))
-            .arg(format!("--election-timeout={ELECTION_TIMEOUT_MS}"))
-            .arg(format!("--heartbeat-interval={}", ELECTION_TIMEOUT_MS / 10))
+            .arg(format!(
+                "--election-timeout={}",
+                election_timeout.as_millis()
+            ))
+            .arg(format!("--heartbeat-interval={HEARTBEAT_MS}"))
             .args([
                 "--pre-vote=true",
                 "--logger=zap",

@@ -121,6 +121,8 @@ impl Supervisor {
             if let Err(reason) = self.generations.borrow().check() {
                 return reason;
             }
+            let cluster = Some(status.header.cluster_id);
+            self.generations.send_modify(|it| it.cluster = cluster);
             if let Err(error) = self.advance(status.raft_index).await {
                 tracing::warn!(%error, "cannot stamp this hub's etcd member");
             }

@@ -8,6 +8,7 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::lines::Lines;
+use super::patience::SlowSyncs;
 use super::tls::MutualTls;
 use super::{ASK_LIMIT, STUCK_AFTER, Supervisor};
 use crate::etcd::client::Client;
@@ -24,6 +25,7 @@ pub(crate) struct Signals {
     pub(super) own: usize,
     pub(super) addresses: Vec<Address>,
     pub lines: Lines,
+    pub slow_syncs: SlowSyncs,
     /// The member is a voter and has a leader.
     pub(super) has_leader: AtomicBool,
     /// The member is a voter, has a leader, and could be started again.
@@ -58,6 +60,7 @@ impl Signals {
             client,
             own,
             lines: Lines::new(tls, addresses.clone()),
+            slow_syncs: SlowSyncs::default(),
             addresses,
             is_warned,
             has_leader: AtomicBool::default(),

@@ -39,6 +39,8 @@ struct Entry {
 struct Metadata {
     #[prost(uint64, tag = 1)]
     member_id: u64,
+    #[prost(uint64, tag = 2)]
+    cluster_id: u64,
 }
 
 fn newest_file(dir: &Path) -> Option<PathBuf> {
@@ -51,10 +53,19 @@ fn newest_file(dir: &Path) -> Option<PathBuf> {
 
 /// The id of the member in `dir`. The member itself tells no client until it has had a leader.
 pub(super) fn member_id(dir: &Path) -> Option<u64> {
+    Some(metadata(dir)?.member_id)
+}
+
+/// The id of its cluster.
+pub(super) fn cluster_id(dir: &Path) -> Option<u64> {
+    Some(metadata(dir)?.cluster_id)
+}
+
+fn metadata(dir: &Path) -> Option<Metadata> {
     let mut rest = Bytes::from(fs::read(newest_file(dir)?).ok()?);
     let mut records = std::iter::from_fn(|| next_record(&mut rest));
     let metadata = records.find(|record| record.kind == METADATA)?;
-    Some(Metadata::decode(metadata.data).ok()?.member_id)
+    Metadata::decode(metadata.data).ok()
 }
 
 /// The Raft index of the last entry that the member in `dir` can get to, if its log can be read.
