@@ -14,19 +14,32 @@ HANDS_OVER = "so it hands over the lead"
 
 
 @contextmanager
-def slow_disk(net: Federation, hub: str) -> Iterator[None]:
-    """Delays every sync of a hub and of its member of etcd, by less than etcd's election timeout."""
+def slow_disk(net: Federation, hub: str, delay_ms: int = 400) -> Iterator[None]:
+    """Delays every sync of a hub and of its member of etcd. The default is less than etcd's election timeout."""
     pid = net.processes[hub].pid
     threads = Path(f"/proc/{pid}/task").iterdir()
     members = [child for thread in threads for child in (thread / "children").read_text().split()]
     assert members, "the hub runs no etcd"
-    delay = ["-e", "trace=fdatasync,fsync", "-e", "inject=fdatasync,fsync:delay_enter=400000"]
+    delay = ["-e", "trace=fdatasync,fsync", "-e", f"inject=fdatasync,fsync:delay_enter={delay_ms}000"]
     pids = ",".join([str(pid), *members])
     with subprocess.Popen(["strace", "-f", "-qq", "-o", os.devnull, *delay, "-p", pids]) as tracer:
         try:
             yield
         finally:
             tracer.kill()
+
+
+def test_an_erasure_completes_while_syncs_take_a_second_at_most_hubs(
+    federation: Callable[..., Federation],
+) -> None:
+    net = federation(1, "--hubs", "3").start()
+    net.load("site-1", ["P-1", "P-2"])
+    eventually(lambda: net.call("site-1", "/v1/status").json()["hubs_voting"] == 3)
+    leader = eventually(lambda: net.call("site-1", "/v1/status").json()["leader"])
+    one, other = {"hub-1", "hub-2", "hub-3"} - {leader}
+    with slow_disk(net, one, 1000), slow_disk(net, other, 1000):
+        for patient in ("P-1", "P-2"):
+            net.erase("site-1", [patient], wait="complete")
 
 
 def test_a_leader_whose_disk_is_slow_hands_over(federation: Callable[..., Federation]) -> None:

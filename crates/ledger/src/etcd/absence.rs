@@ -91,3 +91,28 @@ pub(super) fn now() -> Duration {
     let time = clock_gettime(ClockId::Boottime);
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_write_is_no_absence_only_if_every_member_was_seen_running_throughout() {
+        let level_at = now() - 2 * ABSENCE;
+        for (all_running, is_absent) in [
+            (None, true),
+            (Some((level_at, now())), false),
+            (Some((level_at + ABSENCE, now())), true),
+            (Some((level_at, now() - ABSENCE)), true),
+        ] {
+            let mut absence = Absence {
+                all_running,
+                level_at: Some(level_at),
+                ended_at: None,
+            };
+            assert_eq!(absence.is_open(), is_absent);
+            absence.see_all_members(now());
+            assert_eq!(absence.is_open(), is_absent, "a gap was forgotten");
+        }
+    }
+}

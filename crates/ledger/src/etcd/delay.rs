@@ -27,15 +27,17 @@ const PROBE_EVERY: Duration = Duration::from_millis(250);
 /// moves the mean little, and a probe that hangs keeps counting.
 const SAMPLE_MAX: Duration = Duration::from_millis(600);
 const SAMPLES: usize = 8;
-/// A disk is slow if each of its last three syncs has taken this long.
+/// A disk is slow if each of its last two syncs has taken this long.
 const SLOW_SYNC: Duration = Duration::from_millis(400);
 
 /// The times of the latest probes of one thing.
 #[derive(Default)]
 struct Gauge {
     samples: Mutex<VecDeque<Duration>>,
-    /// When each of the last three probes that succeeded began and ended, the newest first.
-    successes: Mutex<[Option<(Duration, Duration)>; 3]>,
+    /// When each of the last two probes that succeeded began and ended, the newest first.
+    successes: Mutex<[Option<(Duration, Duration)>; 2]>,
+    /// When the probe began that is under way.
+    running_since: Mutex<Option<Duration>>,
 }
 
 impl Gauge {
@@ -53,6 +55,7 @@ impl Gauge {
     async fn keep_probing<F: Future<Output = Result<(), Error>>>(&self, probe: impl Fn() -> F) {
         loop {
             let first_began_at = absence::now();
+            *locked(&self.running_since) = Some(first_began_at);
             let (mut began_at, mut probing) = (Instant::now(), std::pin::pin!(probe()));
             let outcome = loop {
                 match timeout(SAMPLE_MAX, &mut probing).await {
@@ -61,6 +64,7 @@ impl Gauge {
                 }
                 began_at = Instant::now();
             };
+            *locked(&self.running_since) = None;
             if outcome.is_ok() {
                 let mut successes = locked(&self.successes);
                 successes.rotate_right(1);
@@ -118,6 +122,13 @@ impl Delay {
         let successes = *locked(&self.disk.successes);
         let times = successes.map(|it| it.map(|(began_at, ended_at)| ended_at - began_at));
         (times.into_iter().min()?).filter(|&least| least >= SLOW_SYNC)
+    }
+
+    /// The same, but going by the last sync or the present one alone.
+    pub fn latest_slow_sync(&self) -> Option<Duration> {
+        let last = locked(&self.disk.successes)[0].map(|(began_at, ended_at)| ended_at - began_at);
+        let present = locked(&self.disk.running_since).map(|at| absence::now() - at);
+        last.max(present).filter(|&most| most >= SLOW_SYNC)
     }
 
     /// A time at or after which every member has answered.

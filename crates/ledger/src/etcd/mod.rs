@@ -51,6 +51,8 @@ use store::{Head, HubStatus, Store, Swap};
 
 /// A pull ends with the first entry that takes it past this many bytes.
 const PULL_BYTES: usize = 1 << 20;
+/// A write waits for syncs that are under way, at etcd's leader and at a follower, and then for its own.
+const SYNCS_PER_WRITE: u32 = 6;
 
 pub(crate) struct Etcd {
     replica: Arc<Replica>,
@@ -93,6 +95,8 @@ struct View {
     foreign_owner: Option<String>,
     absence: Absence,
     heartbeat: u64,
+    /// The heartbeat of this hub's last claim to the lead, and when it first tried that.
+    claiming: Option<(u64, Instant)>,
     /// See [`Ledger::report_behind`].
     is_reader_behind: bool,
     voting: u32,
@@ -269,6 +273,7 @@ impl Ledger for Etcd {
     }
 
     async fn claim(&self, log_index: u64, entry: Bytes, heartbeat: u64) -> Result<Outcome, Error> {
+        self.replica.hold_back_claim(heartbeat)?;
         self.replica.append(log_index, entry, Some(heartbeat)).await
     }
 
@@ -338,7 +343,10 @@ impl Ledger for Etcd {
         let own_ms = self.replica.delay.get()?.start().as_millis() as u64;
         let mut view = self.replica.view();
         view.is_resting = is_resting;
-        let others = view.rivals.clone();
+        let mut others = view.rivals.clone();
+        // Slow disks hold up the very statuses that would show them.
+        let member = self.replica.member.as_ref();
+        others.retain(|other| member.is_none_or(|it| !it.slow_syncs.is_slow(other.hub)));
         Some(Delays { own_ms, others })
     }
 
@@ -416,6 +424,22 @@ impl Replica {
         let mut statuses = self.view().statuses.clone();
         statuses.retain(|_, status| status.tip.length >= length && self.archive.passes(status.tip));
         statuses
+    }
+
+    /// A hub whose disk is slow may itself be what holds up the leader's write. So it waits as long as such a
+    /// write can take, and claims the lead only if the `heartbeat` is still the same.
+    fn hold_back_claim(&self, heartbeat: u64) -> Result<(), Error> {
+        let mut view = self.view();
+        view.claiming.take_if(|(earlier, _)| *earlier != heartbeat);
+        let (_, since) = *view.claiming.get_or_insert((heartbeat, Instant::now()));
+        match self.delay.latest_slow_sync() {
+            Some(sync) if self.member.is_some() && since.elapsed() < SYNCS_PER_WRITE * sync => {
+                Err(Error::Unavailable(
+                    "this hub's disk is slow, so it is slow to take the lead".into(),
+                ))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Whether the other hubs' witnesses may explain an [absence] away.

@@ -27,7 +27,7 @@ pub(super) use sending::answer_calls;
 /// So many messages may wait between the line and the disk, at either end.
 const MESSAGES_QUEUED: usize = 16;
 const CALL_PATIENCE: Duration = Duration::from_secs(3);
-const TELL_EVERY: Duration = Duration::from_secs(1);
+const TELL_LIMIT: Duration = Duration::from_secs(1);
 /// A hub that had nothing to give is not called again for this long.
 const REST: Duration = Duration::from_secs(30);
 
@@ -152,13 +152,13 @@ pub(super) async fn call_others(replica: &Replica, member: &Signals) -> Vec<Conv
 /// Tells every hub's supervisor while this hub's disk is slow, until dropped. etcd may be unable to carry that.
 pub(super) async fn tell_of_slow_syncs(replica: Arc<Replica>, member: Arc<Signals>) {
     loop {
-        sleep(TELL_EVERY).await;
+        sleep(TELL_LIMIT / 2).await;
         if let Some(sync) = replica.delay.slow_sync() {
             member.slow_syncs.note(replica.hub, sync);
             let others = (1..=replica.hubs).filter(|&hub| hub != replica.hub);
             let tell = async |hub| {
                 let told = call(&member, hub, Opening::SlowSyncs(replica.hub, sync));
-                _ = timeout(TELL_EVERY, async { told.await?.finish().await }).await;
+                _ = timeout(TELL_LIMIT, async { told.await?.finish().await }).await;
             };
             join_all(others.map(tell)).await;
         }

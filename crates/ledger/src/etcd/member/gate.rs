@@ -31,7 +31,8 @@ use tokio_util::io::StreamReader;
 
 use super::POLL_EVERY;
 use super::lines::{self, Line};
-use super::repeats::{Frame, Framing, PostFilter, StreamFilter};
+use super::patience::SlowSyncs;
+use super::repeats::{Frame, Framing, PostFilter, RESEND_EVERY, StreamFilter};
 use super::tls::MutualTls;
 use crate::locked;
 
@@ -69,6 +70,7 @@ struct Passage {
     member_name: ServerName<'static>,
     member_address: SocketAddr,
     posts: Mutex<PostFilter>,
+    slow_syncs: Arc<SlowSyncs>,
 }
 
 impl Gate {
@@ -78,6 +80,7 @@ impl Gate {
         host: &str,
         tls: &MutualTls,
         calls: mpsc::Sender<Line>,
+        slow_syncs: Arc<SlowSyncs>,
     ) -> io::Result<Self> {
         let reservation = TcpSocket::new_v4()?;
         reservation.set_reuseaddr(true)?;
@@ -93,6 +96,7 @@ impl Gate {
             member_name: ServerName::try_from(host.to_owned()).map_err(io::Error::other)?,
             member_address: inner_address,
             posts: Mutex::default(),
+            slow_syncs,
         });
         let (listener, (stop, stopped)) = (listener.into_std()?, oneshot::channel());
         let run = move || {
@@ -224,7 +228,7 @@ impl Passage {
         let response = member.send_request(Request::from_parts(head, body)).await?;
         let framing = framing.filter(|_| response.status() == StatusCode::OK);
         Ok(response.map(|body| match framing {
-            Some(framing) => without_repeats(body, framing),
+            Some(framing) => without_repeats(body, framing, Arc::clone(&self.slow_syncs)),
             None => Body::new(body),
         }))
     }
@@ -242,7 +246,7 @@ impl AsRef<[u8]> for Unsent {
     }
 }
 
-fn without_repeats(stream: Incoming, framing: Framing) -> Body {
+fn without_repeats(stream: Incoming, framing: Framing, slow_syncs: Arc<SlowSyncs>) -> Body {
     let (queue, mut queued) = mpsc::unbounded_channel();
     let room = Arc::new(Semaphore::new(READ_AHEAD_BYTES));
     // The task ends with the connection to the member, which ends with that to the peer.
@@ -250,7 +254,17 @@ fn without_repeats(stream: Incoming, framing: Framing) -> Body {
         let mut stream = StreamReader::new(stream.into_data_stream().map_err(io::Error::other));
         let mut filter = StreamFilter::default();
         let error = loop {
-            let frame = match Frame::read(&mut stream, framing).await {
+            let mut reading = std::pin::pin!(Frame::read(&mut stream, framing));
+            let read = loop {
+                match timeout(RESEND_EVERY, &mut reading).await {
+                    Ok(read) => break read,
+                    Err(_) => {
+                        let again = filter.resend(Instant::now(), slow_syncs.allow_an_election());
+                        _ = again.map(|bytes| queue.send(bytes));
+                    }
+                }
+            };
+            let frame = match read {
                 Ok(frame) => frame,
                 Err(error) => break error,
             };

@@ -160,3 +160,21 @@ impl Generations {
         if behind { Err(ROLLED_BACK) } else { Ok(()) }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn another_clusters_hub_shows_a_rollback_only_if_its_archive_has_more() {
+        for (cluster, has_more, is_rolled_back) in
+            [(1, false, true), (2, true, true), (2, false, false)]
+        {
+            let mut own = Generations::new(0, vec![5, 5, 5]);
+            let mut other = Generations::new(1, vec![9, 9, 9]);
+            (own.cluster, other.cluster) = (Some(1), Some(cluster));
+            own.hear(other.gossip(Tip::default()), |_| !has_more);
+            assert_eq!(own.check().is_err(), is_rolled_back);
+        }
+    }
+}

@@ -37,6 +37,9 @@ impl Signals {
         if usize::from(leader) != self.own + 1 {
             return Some(leader);
         }
+        if !self.slow_syncs.allow_an_election() {
+            return None;
+        }
         let list = client.ask(self.own, MemberList {}, ASK_LIMIT).await.ok()?;
         let mut members = list.members.iter();
         let target = members.find(|member| self.hub_of(member) == Some(successor))?;
@@ -74,6 +77,7 @@ impl Supervisor {
             sleep(POLL_EVERY).await;
             if let Some((began_at, revision)) = last_write
                 && !signals.leads()
+                && signals.slow_syncs.allow_an_election()
                 && let Ok(status) = self.client.ask(self.own, Status {}, ASK_LIMIT).await
                 && ![0, status.header.member_id].contains(&status.leader)
                 && !status.is_learner

@@ -204,8 +204,9 @@ impl Supervisor {
         self.check_ports().await?;
         let listener = self.bind(self.address().peer_port).await?;
         let calls = self.signals.lines.calls.clone();
-        let gate =
-            Gate::open(listener, &self.address().host, &self.tls, calls).map_err(|error| {
+        let slow_syncs = Arc::clone(&self.signals.slow_syncs);
+        let gate = Gate::open(listener, &self.address().host, &self.tls, calls, slow_syncs)
+            .map_err(|error| {
                 Error::Unavailable(format!("cannot answer at etcd's peer port: {error}"))
             })?;
         let command = self.program.command(
@@ -252,7 +253,6 @@ impl Supervisor {
                     ),
                 }
                 (*election_timeout, *failures) = (timeout, 0);
-                self.client.set_slack(2 * (timeout - ELECTION_TIMEOUT));
                 None
             }
         };

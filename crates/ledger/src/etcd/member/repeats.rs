@@ -6,6 +6,10 @@
 //! setting for this. Raft tolerates the loss of any message, so the [gate](super::gate) drops the
 //! copies. No message is ever changed or made up. See `journal/bugs/hub_never_catches_up_on_slow_link.md`.
 //!
+//! Raft tolerates a message that arrives twice, too. A follower answers no heartbeat during a sync, and its leader
+//! would step down after half a second. So the gate sends the last answer again meanwhile. It does the same with a
+//! leader's last heartbeat, but only while the disks are too slow for another to be elected.
+//!
 //! A member sends most messages in one of two streams, whose integers are big-endian:
 //!
 //! ```text
@@ -34,6 +38,9 @@ const PATIENCE_MAX: Duration = Duration::from_secs(30);
 /// A member that wakes from a pause answers all the heartbeats that have queued up at once. One
 /// answer in this time says as much.
 const STREAMED_ANSWERS_APART: Duration = Duration::from_millis(20);
+/// A member's last sign of life is sent again this often while it is silent, and for no longer than that.
+pub(super) const RESEND_EVERY: Duration = Duration::from_millis(150);
+const RESEND_FOR: Duration = Duration::from_secs(5);
 /// While its streams are down, a leader posts each probe straight to the follower, where no gate
 /// of its own can stop it. So the follower's gate gives the streams this long to come up before it
 /// passes on a posted message that would prompt a probe.
@@ -86,6 +93,7 @@ enum Content {
     Append(Append),
     /// An append of this many entries, which the receiver places after the last one that it read.
     Continuation(u64),
+    Heartbeat,
     HeartbeatAnswer,
     Other,
 }
@@ -139,6 +147,7 @@ impl Content {
                 after: message.index,
                 last: message.index + message.entries.len() as u64,
             }),
+            HEARTBEAT => Self::Heartbeat,
             HEARTBEAT_ANSWER => Self::HeartbeatAnswer,
             _ => Self::Other,
         }
@@ -170,9 +179,17 @@ pub(super) struct StreamFilter {
     /// The last append of the stream, if it was dropped and ends elsewhere than `passed`.
     dropped: Option<(Append, Bytes)>,
     answered_at: Option<Instant>,
+    /// The last heartbeat or answer, when it came, and whether it was a heartbeat.
+    sign_of_life: Option<(Bytes, Instant, bool)>,
 }
 
 impl StreamFilter {
+    /// The bytes to pass on when the member has sent nothing for [`RESEND_EVERY`], if any.
+    pub fn resend(&self, now: Instant, can_elect: bool) -> Option<Bytes> {
+        let (bytes, at, is_leaders) = self.sign_of_life.as_ref()?;
+        (now < *at + RESEND_FOR && !(*is_leaders && can_elect)).then(|| bytes.clone())
+    }
+
     /// Notes that what was passed on has yet to leave the hub, so that no answer to it is due.
     pub fn note_backlog(&mut self, now: Instant) {
         if let Some((since, _)) = &mut self.patience {
@@ -186,7 +203,12 @@ impl StreamFilter {
         let mut patience = PATIENCE_PER_BYTE * bytes.len() as u32;
         match content {
             Content::Other => return Some(bytes),
+            Content::Heartbeat => {
+                self.sign_of_life = Some((bytes.clone(), now, true));
+                return Some(bytes);
+            }
             Content::HeartbeatAnswer => {
+                self.sign_of_life = Some((bytes.clone(), now, false));
                 return is_due(&mut self.answered_at, now, STREAMED_ANSWERS_APART).then_some(bytes);
             }
             Content::Append(append) => {
@@ -287,6 +309,24 @@ mod tests {
 
     fn continuation() -> Vec<u8> {
         [&[1][..], &1u64.to_be_bytes(), &sized(&ENTRY), &[0; 8]].concat()
+    }
+
+    #[tokio::test]
+    async fn a_silent_member_seems_alive_for_a_while_but_a_leader_only_if_none_could_follow_it() {
+        for (kind, can_elect, is_resent) in [
+            (HEARTBEAT_ANSWER, true, true),
+            (HEARTBEAT, false, true),
+            (HEARTBEAT, true, false),
+            (APPEND, false, false),
+        ] {
+            let (now, mut filter) = (Instant::now(), StreamFilter::default());
+            let bytes = sized(&message(kind, 1, 0, 0));
+            let frame = Frame::read(&mut &bytes[..], Framing::Messages).await;
+            filter.pass(now, frame.unwrap());
+            let resent = filter.resend(now + RESEND_EVERY, can_elect);
+            assert_eq!(resent, is_resent.then(|| bytes.into()));
+            assert_eq!(filter.resend(now + RESEND_FOR, can_elect), None);
+        }
     }
 
     /// Sends each frame at its time in milliseconds, and expects those at the places `passed`.

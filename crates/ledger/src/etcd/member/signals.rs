@@ -25,7 +25,7 @@ pub(crate) struct Signals {
     pub(super) own: usize,
     pub(super) addresses: Vec<Address>,
     pub lines: Lines,
-    pub slow_syncs: SlowSyncs,
+    pub slow_syncs: Arc<SlowSyncs>,
     /// The member is a voter and has a leader.
     pub(super) has_leader: AtomicBool,
     /// The member is a voter, has a leader, and could be started again.
@@ -60,7 +60,7 @@ impl Signals {
             client,
             own,
             lines: Lines::new(tls, addresses.clone()),
-            slow_syncs: SlowSyncs::default(),
+            slow_syncs: SlowSyncs::among(addresses.len()).into(),
             addresses,
             is_warned,
             has_leader: AtomicBool::default(),

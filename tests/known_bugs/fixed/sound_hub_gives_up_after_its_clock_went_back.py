@@ -1,8 +1,5 @@
 """Three hubs are restored with their clocks set back, which founds a new etcd cluster. Later hub-2 goes back to a snapshot from before that, and hub-1 merely restarts.
-Hub-1 gives up its sound member, so requests wait until all three hubs have founded another cluster.
-Promise 20: requests are taken while a minority of the hubs is out.
-Cause: only the clock puts a new cluster's generations ahead of an earlier one's (crates/ledger/src/etcd/member/generations.rs).
-Right: the two sound hubs keep their members.
+Hub-1 must keep its sound member, although hub-2 remembers a higher generation of it (promise 20).
 With `control`, no clock is set back."""
 
 import glob
@@ -62,7 +59,7 @@ def check() -> str:
     start_behind(c, "hub-1")
     need(works(c, "bob"), "all three hubs are up, but they form no quorum")
     gave_up = "another hub remembers a later state" in (c.dir / "hub-1.log").read_text()
-    need(not gave_up, "BUG: hub-1 gave up its sound member")
+    need(not gave_up, "hub-1 gave up its sound member")
     return "ok"
 
 
