@@ -91,6 +91,12 @@ def sign_in(page, net, token):
     page.keyboard.press("Enter")
 
 
+def sign_out(page: Page) -> None:
+    """Waits for the page to have loaded itself again, which would otherwise interrupt the test's next address."""
+    press(page, "button", "Sign out")
+    expect(page.get_by_label("Access token")).to_be_focused()
+
+
 def press(page, role, name):
     """Reaches a control with the Tab key alone, and presses Enter on it."""
     control = page.get_by_role(role, name=name).first

@@ -1,11 +1,25 @@
 """Checks of a running federation with tools that we did not write: a browser, FHIR models, a webhook verifier."""
 
 import subprocess
+from collections.abc import Generator
 
 import pytest
 from federation import Federation, port_claims, release_ports
 
 pytest_plugins = ["browsing", "identity_provider"]
+
+LOG_LINES_SHOWN = 15
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport(item: pytest.Function) -> Generator[None, pytest.TestReport, pytest.TestReport]:
+    """Shows the end of each node's log with a failure, since the folders are gone once the checks' machine is."""
+    report = yield
+    if report.failed and (folder := item.funcargs.get("tmp_path")):
+        for log in sorted(folder.glob("net-*/*.log")):
+            lines = log.read_text(errors="replace").splitlines()[-LOG_LINES_SHOWN:]
+            report.sections.append((str(log.relative_to(folder)), "\n".join(lines)))
+    return report
 
 
 @pytest.fixture(autouse=True)

@@ -36,10 +36,11 @@ def eventually(condition):
         try:
             if value := condition():
                 return value
-        except requests.ConnectionError:
-            pass
+        except requests.ConnectionError as error:
+            value = error
         time.sleep(0.05)
-    raise TimeoutError(f"still false after {PATIENCE_SECONDS} s: {condition}")
+    last = f"{value.status_code} {value.text}" if isinstance(value, requests.Response) else repr(value)
+    raise TimeoutError(f"still false after {PATIENCE_SECONDS} s: {condition}, which last gave {last}")
 
 
 def free_ports(count):

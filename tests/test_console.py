@@ -18,6 +18,7 @@ from browsing import (
     rows_of,
     shoot,
     sign_in,
+    sign_out,
     tile,
     token_of,
 )
@@ -211,8 +212,7 @@ def test_a_long_list_is_a_draft_until_a_second_person_approves_it(page, local):
     press(page, "button", "Cancel the draft")
     expect(drafts).to_have_accessible_name("Drafts 1 waiting")
 
-    press(page, "button", "Sign out")
-    expect(page.get_by_label("Access token")).to_be_visible()
+    sign_out(page)
     sign_in(page, local, token_of(local, "bob"))
     press(page, "link", "Drafts")
     press(page, "button", "Approve")

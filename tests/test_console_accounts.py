@@ -4,7 +4,19 @@ import datetime
 from collections.abc import Callable
 
 import pytest
-from browsing import downloaded, fact, press, region, review, rows_of, search, shoot, sign_in, token_of
+from browsing import (
+    downloaded,
+    fact,
+    press,
+    region,
+    review,
+    rows_of,
+    search,
+    shoot,
+    sign_in,
+    sign_out,
+    token_of,
+)
 from federation import Federation, eventually
 from federation import tamsin as run
 from playwright.sync_api import Page, expect
@@ -59,7 +71,7 @@ def test_the_approver_sees_the_warning_that_the_sender_passed_over(net: Federati
     ann.get_by_label("I have checked the ids").check()
     press(ann, "button", "Send 300 patients for approval")
     expect(region(ann, "Some patients are not being erased yet")).to_be_visible()
-    press(ann, "button", "Sign out")
+    sign_out(ann)
     sign_in(ann, net, token_of(net, "bob"))
     press(ann, "link", "Drafts")
     press(ann, "button", "Approve…")

@@ -43,6 +43,18 @@ An open bug's script used to get three runs to show its bug. At a load of over 1
 Each script now gets one run. The longer waits end as soon as the bug shows, so only the controls are slower.
 The bugs of overload cannot be forced in this way, since their trigger is that the leader or a site is too slow or too small. Their scripts run only on demand.
 
+## A page that loads itself again
+
+b0885af8 had passed all checks, and was then refused for `test_the_approver_sees_the_warning_that_the_sender_passed_over`. Signing out loads the page again, and the test opened the next address without waiting for that.
+With a random pause of up to 80 ms between the two, that failed in 30 of 120 rounds. One function now signs out and waits for the form, and we read every other place where a test changes the address.
+
+We also ran all 118 tests of the console in a browser with a quarter of its speed, 150 ms of latency and random delays of up to 1.8 s in its calls (`tests/slow_browser.py`). All passed, **even the test that had failed.**
+We had expected slowness to widen every race, but this one needs the two loads to meet within some milliseconds. So a slow run shows only that tests wait for what the site sends.
+
+## A test at the edge of its memory
+
+`test_large_certificates_that_nobody_reads_do_not_kill_the_site` had failed once, and then passed 76 times. Its verdict hid that some runs came within a few MiB of the cap. That was [a bug of the site](../bugs/threads_keep_the_memory_of_large_replies.md).
+
 ## What is left
 
 We did not change the limits of these fault tests, and have no condition to put in their place yet: the election within 5 s in `crates/ledger/tests/ledger/faults.rs`, the 8 s in `slow_clients.rs`, the 500 ms in `authors.rs`, and the leases of 1 s in `leases.rs`.
