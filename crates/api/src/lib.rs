@@ -56,7 +56,7 @@ use axum::middleware::from_fn_with_state;
 use axum::routing::get;
 pub use error::Error;
 pub use hub::serve_hub;
-pub use memory::share_heap_if_addresses_are_limited;
+pub use memory::share_freed_memory;
 pub use parquet_sandbox::parquet_sandbox;
 pub use server::listen;
 use sign_in::SignIn;

@@ -116,14 +116,22 @@ pub fn are_addresses_limited() -> bool {
     (OWN_LIMITS.iter()).any(|(limit, _)| number_after(&limits, limit).is_some())
 }
 
-/// Under a limit on addresses, has all threads share one heap. Otherwise glibc keeps what a thread
-/// has freed for that thread, and the limit counts it. Call it before any thread is started.
+/// Keeps freed memory from being lost to other threads. Call it before any thread is started.
+///
+/// glibc keeps what a thread has freed for that thread, and by default learns to do so with blocks
+/// of up to 32 MiB. So each thread that had once made a large reply would hold its size for good.
+/// A limit on addresses counts the small blocks too, so under one all threads share a heap.
 #[allow(unsafe_code, reason = "the allocator has no other interface")]
-pub fn share_heap_if_addresses_are_limited() {
+pub fn share_freed_memory() {
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    if are_addresses_limited() {
-        // SAFETY: it takes numbers, and changes only where later allocations are made.
-        unsafe { libc::mallopt(libc::M_ARENA_MAX, 1) };
+    // SAFETY: it takes numbers, and changes only where later allocations are made.
+    unsafe {
+        const KEPT_BYTES_MAX: i32 = 4 << 20;
+        libc::mallopt(libc::M_MMAP_THRESHOLD, KEPT_BYTES_MAX);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, KEPT_BYTES_MAX);
+        if are_addresses_limited() {
+            libc::mallopt(libc::M_ARENA_MAX, 1);
+        }
     }
 }
 
@@ -172,4 +180,23 @@ fn spare_bytes(reusable_bytes: usize) -> usize {
 fn number_after(text: &str, label: &str) -> Option<usize> {
     let rest = text.lines().find_map(|line| line.strip_prefix(label))?;
     rest.split_whitespace().next()?.parse().ok()
+}
+
+#[cfg(all(test, target_os = "linux", target_env = "gnu"))]
+mod tests {
+    use std::hint::black_box;
+
+    use super::*;
+
+    #[test]
+    fn a_thread_keeps_nothing_of_a_large_reply() {
+        const REPLY_BYTES: usize = 30 << 20;
+        share_freed_memory();
+        let kept_bytes = freed_bytes();
+        // The allocator would learn from the first to keep the second.
+        for _ in 0..2 {
+            drop(black_box(vec![1_u8; REPLY_BYTES]));
+        }
+        assert!(freed_bytes() < kept_bytes + REPLY_BYTES / 2);
+    }
 }

@@ -45,7 +45,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let threads_max = if matches!(node, Node::Hub(_)) {
         HUB_THREADS_MAX
     } else {
-        tamsin_api::share_heap_if_addresses_are_limited();
+        tamsin_api::share_freed_memory();
         SITE_THREADS_MAX
     };
     let runtime = tokio::runtime::Builder::new_multi_thread()
