@@ -1,14 +1,17 @@
 """A gateway in front of a site may pass a request on, and then answer with an error of its own."""
 
+import re
 import socket
 import ssl
 import subprocess
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from http.client import HTTPResponse, HTTPSConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from types import SimpleNamespace
+from urllib.parse import urlsplit
 
 import pytest
 from federation import PATIENCE_SECONDS, TAMSIN, Federation
@@ -147,3 +150,20 @@ def test_the_python_client_notes_no_try_that_made_no_connection(
     with pytest.raises(tamsin.TamsinError, match="reference") as refusal:
         tamsin.Client.from_cluster(net.folder).erase(["anna"], reference="x" * 200)
     assert "earlier try" not in " ".join(refusal.value.__notes__)
+
+
+@pytest.mark.parametrize("path", ["/v1/erasures/export", "/v1/audit-trail"])
+def test_a_gateway_that_speaks_http_1_0_can_tell_a_part_of_an_export_from_the_whole(
+    federation: Callable[..., Federation], path: str
+) -> None:
+    net = federation(1).start()
+    ids = net.erase("site-1", [f"MRN-{number}" for number in range(3_000)], wait="complete")
+    tls = ssl.create_default_context(cafile=net.folder / "ca.pem")
+    link = HTTPSConnection(urlsplit(net.url("site-1")).netloc, context=tls)
+    link.connect()
+    target = f"{path}?from=2000-01-01T00:00:00Z&to=2100-01-01T00:00:00Z&format=csv"
+    link.send(f"GET {target} HTTP/1.0\r\nAuthorization: Bearer {net.token('site-1')}\r\n\r\n".encode())
+    reply = HTTPResponse(link.sock)
+    reply.begin()
+    assert reply.length is not None
+    assert set(re.findall("[0-9a-f]{32}", reply.read().decode())) >= set(ids)

@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use axum::extract::{MatchedPath, Request, State};
 use axum::http::header::AUTHORIZATION;
-use axum::http::{HeaderMap, StatusCode};
+use axum::http::{HeaderMap, StatusCode, Version};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Router};
@@ -118,7 +118,15 @@ async fn admit(app: &App, lane: Arc<Lane>, mut request: Request, next: Next) -> 
         app: app.clone(),
     });
     let _attendance = Attendance(room.clone());
-    let response = pools::holding(room.clone(), next.run(request)).await;
+    let needs_length = request.version() < Version::HTTP_11;
+    let replying = async {
+        let response = next.run(request).await;
+        match needs_length {
+            true => pace::with_length(response, app.site.config().data_dir.clone()).await,
+            false => Ok(response),
+        }
+    };
+    let response = pools::holding(room.clone(), replying).await;
     room.end_turn();
     Ok(pace::deliver((name, response).into_response(), lane, room))
 }

@@ -1,5 +1,7 @@
 //! Slow senders and slow readers are served for as long as nobody else needs what they occupy.
 
+use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,8 +12,11 @@ use bytes::Bytes;
 use futures_util::stream;
 use http_body_util::BodyExt;
 use hyper::body::Body as _;
+use tokio::fs::File;
+use tokio::io::AsyncSeekExt;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
+use tokio_util::io::{ReaderStream, StreamReader};
 
 use crate::lane::{Lane, Room, SMALL_BODY_BYTES};
 use crate::pools;
@@ -103,6 +108,27 @@ pub fn deliver(response: Response, lane: Arc<Lane>, room: Room) -> Response {
     Response::from_parts(head, Body::from_stream(chunks))
 }
 
+/// Gives a streamed reply a length, by first writing all of it to a file in `folder` that has no name.
+/// HTTP/1.0 has no other way to tell a reply's end from a broken connection, and nginx speaks it to
+/// a site by default.
+pub async fn with_length(response: Response, folder: PathBuf) -> Result<Response> {
+    if response.body().size_hint().exact().is_some() {
+        return Ok(response);
+    }
+    let (mut head, body) = response.into_parts();
+    let mut parts = StreamReader::new(body.map_err(io::Error::other).into_data_stream());
+    let writing = async {
+        let mut file = File::from_std(pools::urgent(|| tempfile::tempfile_in(folder)).await?);
+        let length = tokio::io::copy_buf(&mut parts, &mut file).await?;
+        file.rewind().await?;
+        io::Result::Ok((file, length))
+    };
+    let (file, length) = (writing.await).map_err(|error| Refusal::Unfinished(error.to_string()))?;
+    head.headers.insert(CONTENT_LENGTH, length.into());
+    let parts = ReaderStream::with_capacity(file, SMALL_BODY_BYTES);
+    Ok(Response::from_parts(head, Body::from_stream(parts)))
+}
+
 #[cfg(test)]
 mod tests {
     use futures_util::FutureExt;
@@ -130,5 +156,17 @@ mod tests {
         let lane = Arc::new(Lane::new(&[], 1));
         let body = delivered(&lane, vec![Ok("line\n"), Err("no hub answers")]).await;
         assert!(body.collect().await.is_err());
+    }
+
+    #[tokio::test]
+    async fn a_stream_that_fails_is_refused_if_it_needs_a_length() {
+        let pages = stream::iter([
+            Ok("line
+"),
+            Err("no hub answers"),
+        ]);
+        let response = Response::new(Body::from_stream(pages));
+        let refusal = with_length(response, std::env::temp_dir()).await.err();
+        assert!(refusal.unwrap().to_string().ends_with("no hub answers"));
     }
 }

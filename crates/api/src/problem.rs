@@ -66,6 +66,8 @@ pub enum Refusal {
          send it in smaller parts, or try again later"
     )]
     ShortOfMemory,
+    #[error("the reply could not be finished: {0}")]
+    Unfinished(String),
     #[error(
         "this request needs about {} MiB of memory, which is more than the site has to spare; nothing \
          was done, so try again later or give the site more memory",
@@ -182,9 +184,9 @@ impl Refusal {
             | Self::Office(Office::TooManyDrafts) => {
                 (StatusCode::SERVICE_UNAVAILABLE, "overloaded")
             }
-            Self::Site(Site::Unavailable { .. }) | Self::Office(Office::Disk(_)) => {
-                (StatusCode::SERVICE_UNAVAILABLE, "unavailable")
-            }
+            Self::Site(Site::Unavailable { .. })
+            | Self::Office(Office::Disk(_))
+            | Self::Unfinished(_) => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
         }
     }
 
