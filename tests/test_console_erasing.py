@@ -13,6 +13,7 @@ from browsing import (
     rows_of,
     shoot,
     sign_in,
+    sign_out,
     tile,
     token_of,
 )
@@ -62,6 +63,18 @@ def test_pressing_twice_sends_one_request(page, local):
     (only,) = held
     only.continue_()
     expect(page.get_by_role("status")).to_have_text("1 of 1 erased")
+
+
+def test_a_reply_that_breaks_off_leaves_the_erasure_in_doubt(page: Page, local: Federation) -> None:
+    page.add_init_script("""
+        const whole = window.fetch;
+        const broken = () => new Response(new ReadableStream({ pull: (body) => body.error(new Error("cut")) }));
+        window.fetch = (path, options) => whole(path, options).then((reply) => reply.status === 202 ? broken() : reply);
+    """)
+    sign_in(page, local, token_of(local, "ann"))
+    review(page, ["100201"])
+    press(page, "button", "Erase 1 patient")
+    expect(page.locator(".confirm .error")).to_contain_text("That may or may not have been done")
 
 
 def test_a_mended_file_is_asked_for_again_and_a_file_can_be_removed(page, local, tmp_path):
@@ -200,7 +213,7 @@ def test_a_list_outlasts_a_token_but_not_a_sign_out(page, local):
     page.keyboard.press("Enter")
     expect(page.get_by_label("Patient ids")).to_have_value("100201")
     expect(page.get_by_label("Case reference")).to_have_value("DSR-1")
-    press(page, "button", "Sign out")
+    sign_out(page)
     page.get_by_label("Access token").fill(token_of(local, "bob"))
     page.keyboard.press("Enter")
     expect(page.get_by_label("Patient ids")).to_have_value("")

@@ -3,10 +3,12 @@
 import base64
 import hashlib
 import json
+from collections.abc import Callable
 from urllib.parse import parse_qs, urlsplit
 
 import pytest
-from federation import ROOT, eventually
+from browsing import review
+from federation import ROOT, Federation, eventually
 from identity_provider import (
     ANN,
     BOB,
@@ -23,7 +25,7 @@ from identity_provider import (
     start_button,
     trail,
 )
-from playwright.sync_api import expect
+from playwright.sync_api import Page, expect
 
 
 def test_people_sign_in_with_their_roles_and_sign_out(hospital, provider, browser):
@@ -61,6 +63,19 @@ def test_people_sign_in_with_their_roles_and_sign_out(hospital, provider, browse
     assert call(bob, "/v1/me")[0] == 200
     eventually(lambda: trail(net, "signed_out") == [f"oidc:{ANN}"])
     assert trail(net, "signed_in") == [f"oidc:{ANN}", f"oidc:{BOB}"]
+
+
+def test_a_tab_acts_for_nobody_else_who_signs_in_beside_it(
+    hospital: Callable[..., Federation], browser: Callable[[], Page]
+) -> None:
+    net = hospital()
+    ann, namesake = (sign_in(browser(), net, person) for person in (ANN, NAMESAKE))
+    review(ann, ["MRN-1"])
+    expect(ann.get_by_role("button", name="Erase 1 patient")).to_be_visible()
+    with ann.expect_event("load"):
+        ann.context.add_cookies(session_cookies(namesake))
+    expect(ann.locator("#caller")).to_have_attribute("title", f"Recorded as oidc:{NAMESAKE}")
+    expect(ann.get_by_label("Patient ids")).to_have_value("")
 
 
 def test_the_second_approver_is_another_person_and_not_another_session(hospital, browser):

@@ -38,26 +38,33 @@ export const session = {
   },
 };
 
-/** Resolves to the response, or rejects with the site's explanation. A file's bytes are sent as they are, and any other body as JSON. */
+/** Resolves to the whole response, or rejects with the site's explanation. A file's bytes are sent as they are, and any other body as JSON. */
 export async function request(path, body, token = session.token, patienceMs = PATIENCE_MS) {
   const [type, content] = body instanceof ArrayBuffer ? ["text/csv", body] : ["application/json", body && JSON.stringify(body)];
   const { caller } = session;
   const isChange = Boolean(body) && !QUESTIONS.test(path);
+  const unanswered = () => Promise.reject(Object.assign(new Error("the site does not answer"), { isUnconfirmed: isChange }));
   const patience = new AbortController();
   const timer = setTimeout(() => patience.abort(), patienceMs);
   const response = await fetch(path, {
     method: body ? "POST" : "GET",
-    headers: { ...(token !== null && { Authorization: `Bearer ${token}` }), "Tamsin-Console": "1", "Content-Type": type },
+    headers: {
+      ...(token !== null && { Authorization: `Bearer ${token}` }),
+      ...(caller && { "Tamsin-Person": encodeURIComponent(caller.name) }),
+      "Tamsin-Console": "1",
+      "Content-Type": type,
+    },
     body: content,
     cache: "no-store",
     // The page that a gateway redirects to would pass for the site's confirmation.
     redirect: "error",
     signal: patience.signal,
-  }).catch(() => Promise.reject(Object.assign(new Error("the site does not answer"), { isUnconfirmed: isChange }))).finally(() => clearTimeout(timer));
+  }).catch(unanswered).finally(() => clearTimeout(timer));
   if (response.ok) {
     const isPage = /^text\/html/i.test(response.headers.get("Content-Type"));
     if (isPage && !path.endsWith(".html")) throw Object.assign(new Error(FOREIGN_PAGE), { isUnconfirmed: isChange });
-    return response;
+    // A reply that breaks off leaves as much doubt as one that never begins.
+    return new Response(await response.blob().catch(unanswered), { headers: response.headers });
   }
   const { status } = response;
   // A proxy in front of the site answers with a page of its own.

@@ -17,12 +17,13 @@ use std::sync::Arc;
 use attempt::Attempt;
 use axum::extract::{Query, State};
 use axum::http::header::{CACHE_CONTROL, REFERRER_POLICY};
-use axum::http::{HeaderMap, StatusCode, Uri};
+use axum::http::{HeaderMap, HeaderValue, StatusCode, Uri};
 use axum::response::{AppendHeaders, IntoResponse, Redirect, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router, middleware};
 use cookie::Cookie;
 use failure::Failure;
+use percent_encoding::percent_decode;
 use provider::Provider;
 use reqwest::Url;
 use serde::Deserialize;
@@ -68,13 +69,19 @@ impl SignIn {
         })
     }
 
-    /// The person whose console sent a request.
+    /// The person whose console sent a request. A browser's tabs share their cookie, so a tab that shows
+    /// one person is signed out once another has signed in beside it.
     pub fn check(&self, headers: &HeaderMap) -> Result<Arc<Caller>> {
         let secret = (self.session_cookie.read(headers)).ok_or(Refusal::Unauthenticated)?;
         if !is_from_console(headers) {
             return Err(Refusal::CrossSite);
         }
-        self.sessions.find(secret).ok_or(Refusal::SignedOut)
+        let shown = headers.get("tamsin-person").map(HeaderValue::as_bytes);
+        let is_shown = |person: &Arc<Caller>| {
+            shown.is_none_or(|name| percent_decode(name).eq(person.name.bytes()))
+        };
+        let person = self.sessions.find(secret).filter(is_shown);
+        person.ok_or(Refusal::SignedOut)
     }
 
     async fn identify(&self, headers: &HeaderMap, uri: &Uri) -> Result<Caller, Failure> {
