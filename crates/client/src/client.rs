@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
 use reqwest::redirect::{Action, Attempt, Policy};
-use reqwest::{Certificate, Method, RequestBuilder, StatusCode};
+use reqwest::{Body, Certificate, Method, RequestBuilder, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tamsin_founding::{Directory, Listing, NodeRole};
@@ -19,6 +19,9 @@ use crate::shapes::*;
 
 /// Long enough for the largest load at a busy site.
 const TIMEOUT: Duration = Duration::from_secs(120);
+
+/// A request is given the time that it takes on a line this slow, since its progress cannot be seen.
+const SLOWEST_BYTES_A_SECOND: usize = 32 << 10;
 
 /// A client of one node. Clones share its connections. No call is repeated unless you
 /// [`retry`](crate::retry) it.
@@ -138,7 +141,7 @@ impl Client {
         self.with_token(&read(path)?)
     }
 
-    /// The same client, giving up on each call after `timeout`.
+    /// The same client, giving up on a call once the node has been silent for `timeout`.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self {
             timeout,
@@ -537,10 +540,15 @@ impl Client {
         &self,
         request: RequestBuilder,
     ) -> Result<(StatusCode, Bytes), Error> {
-        let reply = request
-            .send()
-            .await
-            .map_err(|error| self.unreachable(&error))?;
+        let (http, request) = request.build_split();
+        let mut request = request.map_err(|error| self.unreachable(&error))?;
+        let silence = request.timeout_mut().take().unwrap_or(self.timeout);
+        let sent_bytes = request
+            .body()
+            .and_then(Body::as_bytes)
+            .map_or(0, <[u8]>::len);
+        let sending = Duration::from_secs((sent_bytes / SLOWEST_BYTES_A_SECOND) as u64);
+        let mut reply = self.hear(silence + sending, http.execute(request)).await?;
         let status = reply.status();
         let kind = reply.headers().get(CONTENT_TYPE);
         let is_page = kind.is_some_and(|kind| kind.as_bytes().starts_with(b"text/html"));
@@ -551,12 +559,12 @@ impl Client {
                 reason: "it is a web page, perhaps a gateway's".into(),
             });
         }
-        let body = reply
-            .bytes()
-            .await
-            .map_err(|error| self.unreachable(&error))?;
+        let mut body = Vec::new();
+        while let Some(chunk) = self.hear(silence, reply.chunk()).await? {
+            body.extend_from_slice(&chunk);
+        }
         if status.is_success() {
-            return Ok((status, body));
+            return Ok((status, body.into()));
         }
         // A gateway in front of the site has errors of its own.
         let problem = serde_json::from_slice(&body).unwrap_or_else(|_| Problem {
@@ -608,6 +616,22 @@ impl Client {
         })
     }
 
+    /// Waits for the next part of a reply, for as long as the node may keep `silence`.
+    async fn hear<T>(
+        &self,
+        silence: Duration,
+        part: impl Future<Output = reqwest::Result<T>>,
+    ) -> Result<T, Error> {
+        match tokio::time::timeout(silence, part).await {
+            Ok(part) => part.map_err(|error| self.unreachable(&error)),
+            Err(_) => Err(Error::Unreachable {
+                site: self.name.to_string(),
+                reason: "operation timed out".into(),
+                may_have_arrived: true,
+            }),
+        }
+    }
+
     fn unreachable(&self, error: &reqwest::Error) -> Error {
         let mut cause: &dyn std::error::Error = error;
         while let Some(inner) = cause.source() {
@@ -627,3 +651,6 @@ fn stays_path(options: StaysOptions) -> String {
     path.extend((options.values_as_of).map(|time| format!("&values_as_of={time}")));
     path
 }
+
+#[cfg(test)]
+mod tests;
