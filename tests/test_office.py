@@ -7,11 +7,12 @@ import socket
 import subprocess
 import threading
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import pytest
-from federation import TAMSIN, eventually
+from federation import TAMSIN, Federation, eventually
 from federation import tamsin as run
 
 import tamsin
@@ -28,6 +29,31 @@ def at_a_terminal(answer, *arguments):
     os.close(ours)
     os.close(theirs)
     return done.returncode, shown
+
+
+@pytest.mark.parametrize("stay", [[], ["--stay", "1"]])
+def test_a_promised_draft_is_made_even_if_the_limit_has_eased(
+    federation: Callable[..., Federation], stay: list[str]
+) -> None:
+    net = federation(1)
+    settings = net.folder / "site-1/site.toml"
+    plain = settings.read_text()
+    settings.write_text(plain + "[approval]\nabove = 0\n")
+    net.start().load("site-1", ["anna"])
+    ours, theirs = pty.openpty()
+    arguments = [TAMSIN, "erase", net.folder / "site-1", "anna", *stay]
+    command, shown = subprocess.Popen(arguments, stdin=theirs, stdout=theirs, stderr=theirs), b""
+    os.close(theirs)
+    while b"[y/N]" not in shown:
+        shown += os.read(ours, 1 << 16)
+    assert b"would become a draft" in shown
+    net.kill("site-1")
+    settings.write_text(plain + "[approval]\nabove = 60\n")
+    net.start("site-1").settle()
+    os.write(ours, b"y\n")
+    assert command.wait() == 4
+    os.close(ours)
+    assert len(net.persist("site-1", "/v1/drafts")["drafts"]) == 1
 
 
 def test_a_person_sees_the_preview_and_is_asked_first(federation):

@@ -16,7 +16,7 @@ use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tamsin_client::shapes::{
-    CERTIFICATES_MAX, EraseRequest, Erasure, IDS_MAX, ListReach, Outcome, Receipt, State,
+    CERTIFICATES_MAX, EraseRequest, Erasure, IDS_MAX, ListReach, Outcome, Preview, Receipt, State,
     hospital_label,
 };
 use tamsin_client::{Client, retry};
@@ -138,15 +138,13 @@ pub async fn run(args: Args) -> Result<()> {
         let preview = shown.insert(preview.context("nothing was erased")?);
         preview::confirm(&patients, preview)?;
     }
-    let reviewed = shown.as_ref().map(preview::linked_ids);
-    let reviewed = reviewed.as_deref();
     if args.summary {
         let send = async |part: &EraseRequest| site.send_erasure_list(part, State::Accepted).await;
-        let lists = request(&site, &patients, reviewed, &args, send).await?;
+        let lists = request(&site, &patients, shown.as_ref(), &args, send).await?;
         return summary::follow(&site, lists, &args).await;
     }
     let send = async |part: &EraseRequest| site.request_erasures(part, State::Accepted).await;
-    let replies = request(&site, &patients, reviewed, &args, send).await?;
+    let replies = request(&site, &patients, shown.as_ref(), &args, send).await?;
     let counts = replies
         .iter()
         .map(|reply| reply.reach.clone().unwrap_or_default());
@@ -262,12 +260,12 @@ fn wait_in_drafts(drafts: BTreeSet<&String>) -> Result<()> {
     .into())
 }
 
-/// The replies to `send` for each part of the `patients`, once all are accepted. If the caller has
-/// `reviewed` the linked identifiers, no others are erased.
+/// The replies to `send` for each part of the `patients`, once all are accepted. If the caller was
+/// `shown` a preview, no more happens than that said.
 async fn request<T>(
     site: &Client,
     patients: &[PatientId],
-    reviewed: Option<&[Pseudonym]>,
+    shown: Option<&Preview>,
     args: &Args,
     send: impl AsyncFn(&EraseRequest) -> Result<T, tamsin_client::Error>,
 ) -> Result<Vec<T>> {
@@ -275,12 +273,14 @@ async fn request<T>(
     let checked = preview::check_later_parts(site, patients, args.reference.as_deref()).await;
     checked.context("nothing was erased")?;
     let needs_approval = preview::parts_need_approval(site, patients).await;
-    let mut draft_only = needs_approval.context("nothing was erased")?;
+    let mut draft_only = needs_approval.context("nothing was erased")?
+        || shown.is_some_and(|shown| shown.needs_approval);
+    let reviewed = shown.map(preview::linked_ids);
     for some in patients.chunks(IDS_MAX) {
         let request = EraseRequest {
             patient_ids: some.iter().map(|id| id.expose().into()).collect(),
             reference: args.reference.clone(),
-            reviewed: reviewed.map(<[_]>::to_vec),
+            reviewed: reviewed.clone(),
             draft_only,
             with_reach: args.names_list(patients),
         };

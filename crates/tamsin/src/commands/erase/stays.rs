@@ -10,7 +10,7 @@ use crate::target::PATIENCE;
 
 pub async fn run(args: &Args) -> Result<()> {
     let site = args.target.named_site("whose stays these are")?;
-    let request = EraseStays {
+    let mut request = EraseStays {
         stays: names(args, &site).await.context("nothing was erased")?,
         reference: args.reference.clone(),
         draft_only: false,
@@ -26,6 +26,7 @@ pub async fn run(args: &Args) -> Result<()> {
             return Ok(());
         }
         crate::prompt::confirm("This cannot be undone. The patients' other stays remain.")?;
+        request.draft_only = found.needs_approval;
     }
     match submit(0, || site.erase_stays(&request, State::Accepted)).await? {
         Submitted::Accepted(receipts) => follow(&site, &receipts, None, args).await,
