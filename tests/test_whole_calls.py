@@ -1,6 +1,9 @@
 """A call is understood whole, or is refused with nothing done. Where its outcome is unknown, the caller is told so."""
 
+import csv
+import json
 import ssl
+import subprocess
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from datetime import date
@@ -12,7 +15,8 @@ import pandas
 import polars
 import pytest
 import requests
-from federation import Federation, eventually
+from federation import TAMSIN, Federation, eventually
+from federation import tamsin as run
 
 import tamsin
 
@@ -242,3 +246,38 @@ def test_a_netrc_file_does_not_replace_the_token(
     (tmp_path / "netrc").write_text("default login anonymous password guest")
     monkeypatch.setenv("NETRC", str(tmp_path / "netrc"))
     assert site.load(pandas.DataFrame(ROWS)).stored == len(ROWS["hour"])
+
+
+def test_a_withdrawal_in_parts_names_only_the_rows_that_are_linked_at_its_end(
+    federation: Callable[..., Federation], tmp_path: Path
+) -> None:
+    net = federation(1, "--ids", "local").start()
+    site = tamsin.Client.from_cluster(net.folder)
+    strangers = [[f"site-1|a-{number}", f"site-1|b-{number}"] for number in range(26_000)]
+    for name in "python", "command":
+        x, y, z, u, v, w = (f"site-1|{name}-{letter}" for letter in "xyzuvw")
+        site.link([[x, y], [x, z], [z, y], [u, v], [u, w], [w, v]])
+        rows = [[x, y], [u, v], *strangers, [x, z]]
+        if name == "python":
+            assert site.withdraw_links(rows) == [1]
+        else:
+            (tmp_path / "links.csv").write_text("".join(",".join(ids) + "\n" for ids in rows))
+            command = [TAMSIN, "link", net.folder, tmp_path / "links.csv", "--withdraw", "--json"]
+            done = subprocess.run(command, capture_output=True, text=True, check=False)
+            assert done.returncode == 4, done.stderr
+            assert json.loads(done.stdout)["still_linked"] == [2]
+
+
+def test_a_long_table_gives_one_risk_to_a_stay_under_two_spellings(
+    federation: Callable[..., Federation], tmp_path: Path
+) -> None:
+    net = federation(1, "--ids", "local").start()
+    net.load("site-1", [f"MRN-{number}" for number in range(200)])
+    net.settle()
+    others = "".join(f"p-{number},1,1,80,37\n" for number in range(600))
+    table = f"patient_id,encounter_id,hour,HR,Temp\nanna,1,1,130,39.5\n{others}site-1|anna,1,2,130,\n"
+    (tmp_path / "ward.csv").write_text(table)
+    printed = csv.DictReader(run("predict", net.folder / "site-1", tmp_path / "ward.csv").splitlines())
+    risks = {line["patient_id"]: float(line["risk"]) for line in printed}
+    whole = net.persist("site-1", "/v1/predict/batch", data=table, headers={"Content-Type": "text/csv"})
+    assert (len(risks), risks["site-1|anna"]) == (602, pytest.approx(whole["risks"][-1]))

@@ -215,13 +215,20 @@ impl Links {
 
     /// Returns the lines whose ids other links still make one person.
     pub async fn withdraw(&self, site: &Client) -> Result<Vec<usize>> {
-        let mut lines = Vec::new();
+        let send = async |batch: &Range<usize>| {
+            let reply = retry_change(PATIENCE, || site.withdraw_links(&self.rows[batch.clone()]));
+            let reply = reply.await.map_err(|error| self.blame(batch, error))?;
+            anyhow::Ok(reply.still_linked)
+        };
+        let (mut replies, mut lines) = (Vec::new(), Vec::new());
         for batch in self.batches() {
-            let reply =
-                retry_change(PATIENCE, || site.withdraw_links(&self.rows[batch.clone()])).await;
-            let rows = reply
-                .map_err(|error| self.blame(&batch, error))?
-                .still_linked;
+            replies.push((send(&batch).await?, batch));
+        }
+        for (mut rows, batch) in replies {
+            // The other links may have been in a later part.
+            if !rows.is_empty() && batch.end < self.len() {
+                rows = send(&batch).await?;
+            }
             let persons = rows.into_iter().filter_map(|row| self.at(&batch, row));
             lines.extend(persons.map(|person| person.line));
         }

@@ -637,11 +637,17 @@ class Client:
     def withdraw_links(self, persons: Iterable[Sequence[str]]) -> list[int]:
         """Takes links back. Returns the indexes of the lists that other links still make one person."""
         still_linked: list[int] = []
-        for start, reply in self._send_parts(
-            "/v1/links/withdraw", "persons", _link_parts(persons), still_linked
-        ):
+        route, bodies = "/v1/links/withdraw", _link_parts(persons)
+        doubted = {}
+        for start, reply in self._send_parts(route, "persons", bodies, still_linked):
             still_linked.extend(start + row - 1 for row in reply["still_linked"])
-        return still_linked
+            if reply["still_linked"]:
+                doubted[start] = bodies[start]
+        if len(bodies) == 1:
+            return still_linked
+        # The other links may have been in a later part.
+        replies = self._send_parts(route, "persons", doubted, still_linked)
+        return [start + row - 1 for start, reply in replies for row in reply["still_linked"]]
 
     def assert_charts(self, charts: Iterable[Chart]) -> Charted:
         """Says which numbers each chart carries now, in place of what this hospital last said of it.

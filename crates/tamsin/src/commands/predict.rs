@@ -1,5 +1,6 @@
 //! `tamsin predict`.
 
+use std::collections::HashMap;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
@@ -8,7 +9,7 @@ use serde::Serialize;
 use tamsin_client::shapes::Warning;
 use tamsin_client::{Client, retry};
 use tamsin_protocol::Digest;
-use tamsin_records::{Labels, parse_question, read_file};
+use tamsin_records::{Encounter, Labels, Stay, parse_question, read_file};
 
 use crate::progress;
 use crate::target::{PATIENCE, Target};
@@ -96,13 +97,28 @@ struct Line<'a> {
     model_version: Digest,
 }
 
+/// Parts `stays` into requests. Those that may be one stay under two spellings of its patient's id go
+/// together, since only the site can join them.
+fn in_requests(stays: Vec<Stay>) -> Vec<Vec<Stay>> {
+    let (mut requests, mut numbers) = (Vec::<Vec<Stay>>::new(), HashMap::new());
+    for stay in stays {
+        let encounter = Encounter::of(&stay.encounter).as_str().to_owned();
+        let name = (stay.patient.split().1.to_owned(), encounter);
+        let next = numbers.len() / STAYS_A_REQUEST;
+        let number = *numbers.entry(name).or_insert(next);
+        requests.resize_with(requests.len().max(number + 1), Vec::new);
+        requests[number].push(stay);
+    }
+    requests
+}
+
 async fn table(site: &Client, file: &Path, json: bool) -> Result<()> {
     let batch = read_file(file, site.columns().schema(Labels::Optional))
         .with_context(|| file.display().to_string())?;
     let bar = progress::bar("stays", Some(batch.stays.len() as u64));
     let mut table = csv::Writer::from_writer(io::stdout());
     let mut rows_printed = 0;
-    for stays in batch.stays.chunks(STAYS_A_REQUEST) {
+    for stays in &in_requests(batch.stays) {
         let answer = retry(PATIENCE, || site.predict_stays(stays)).await?;
         for (record, &risk) in stays
             .iter()
