@@ -118,6 +118,13 @@ pub(crate) fn copy_trail(
             copy_unless_gone(node, staged, &path)?;
         }
     }
+    if let Some(mirror) = mirror {
+        for name in files::names_in(mirror)? {
+            if format!("{OFFICE}/{name}").starts_with(ADDED_LOG) {
+                copy_unless_gone(mirror, &to, &name)?;
+            }
+        }
+    }
     [&*to, spare].into_iter().try_for_each(files::make_folder)?;
     let copied = tamsin_office::backup::copy(&from, mirror, [&to, spare], PATIENCE).at(&from)?;
     files::remove(spare)?;
@@ -125,11 +132,14 @@ pub(crate) fn copy_trail(
     let mut logs = vec![node.join(WORKING_LOG), node.join(KEPT_LOG)];
     logs.extend(mirror.map(|office| office.join("recovery-log")));
     let mut taken = Vec::<&Path>::new();
-    for (number, log) in logs.iter().enumerate() {
+    let names = files::names_in(&to)?;
+    let added = (1..).map(|number| staged.join(format!("{ADDED_LOG}-{number}")));
+    let added = added.filter(|path| !names.iter().any(|name| path.ends_with(name)));
+    for (log, added) in logs.iter().zip(added) {
         if files::exists(log)? && !taken.iter().any(|own| has_all_of(own, log)) {
             let copy = match taken.is_empty() {
                 true => staged.join(KEPT_LOG),
-                false => staged.join(format!("{ADDED_LOG}-{number}")),
+                false => added,
             };
             files::remove(&copy)?;
             files::make_folder(&copy)?;
@@ -183,6 +193,29 @@ mod tests {
             )
         };
         Vec::from_iter(files::names_in(copy.path()).unwrap().into_iter().map(read))
+    }
+
+    #[test]
+    fn added_logs_of_both_disks_are_kept() {
+        let folder = tempfile::tempdir().unwrap();
+        let [node, mirror, staged, spare] =
+            ["node", "mirror", "staged", "spare"].map(|name| folder.path().join(name));
+        let logs = [
+            (node.join(format!("{ADDED_LOG}-2")), "from a restore"),
+            (mirror.join("added-log-00ff"), "only in the mirror"),
+            (node.join(WORKING_LOG), "the site's own"),
+            (mirror.join("recovery-log"), "unlike the site's own"),
+        ];
+        for (log, notes) in &logs {
+            fs::create_dir_all(log).unwrap();
+            fs::write(log.join("notes"), notes).unwrap();
+        }
+        copy_trail(&node, Some(&mirror), [&staged, &spare]).unwrap();
+        let copies = files::files_under(&staged).unwrap().into_iter();
+        let notes = copies.filter(|file| file.ends_with("notes"));
+        let mut notes = Vec::from_iter(notes.map(|file| fs::read(staged.join(file)).unwrap()));
+        notes.sort();
+        assert_eq!(notes, logs.map(|(_, notes)| notes.as_bytes()));
     }
 
     #[test]
