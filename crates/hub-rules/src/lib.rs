@@ -40,6 +40,7 @@ mod questions;
 mod quota;
 mod reach;
 mod reaching;
+mod receipt_transfer;
 mod reconfiguring;
 mod recovery;
 mod relay;

@@ -14,6 +14,7 @@ use tamsin_state::State;
 use super::call_queue::Calls;
 use super::output::LinkId;
 use super::owed_transfer::OwedTransfer;
+use super::receipt_transfer::ReceiptTransfer;
 use super::recovery::Questions;
 use super::roster_transfer::RosterTransfer;
 use super::sent_versions::SentVersions;
@@ -34,6 +35,7 @@ pub(super) struct Session {
     /// Until it is answered.
     pub(super) hello: Option<Hello>,
     pub(super) roster: RosterTransfer,
+    pub(super) receipts: ReceiptTransfer,
     /// The head that it showed.
     pub(super) shown: Option<SignedHead>,
     /// The newest request for a lease that no write has followed yet.
@@ -79,6 +81,7 @@ impl Session {
         let owed = OwedTransfer::new(site);
         Self {
             roster: RosterTransfer::new(site, std::mem::take(&mut hello.roster), stays, owed),
+            receipts: ReceiptTransfer::new(site),
             link,
             incarnation: hello.incarnation,
             has_unnoted_records: hello.has_unnoted_records,

@@ -1,9 +1,6 @@
 //! The answer to a hello: all that a site needs to catch up, whatever its disk remembers.
 
-use itertools::Itertools;
-use tamsin_protocol::{
-    CALL_PATIENTS_MAX, Claim, Hello, Listing, Millis, ReceiptKey, ToSite, Welcome,
-};
+use tamsin_protocol::{Hello, Millis, ToSite, Welcome};
 use tamsin_state::State;
 
 use super::LeaderState;
@@ -46,15 +43,17 @@ impl LeaderState {
         if session.roster.owed.is_stale(state) {
             return self.close(outputs, link);
         }
-        let step = session.roster.next_step(state);
-        if !self.keeping.has_every_request(state) {
-            let (Step::Part(listings)
-            | Step::Last {
-                roster: listings, ..
-            }) = &step;
-            let receipts = receipts_for_purges(state, self.receipt_key, listings);
-            outputs.extend(receipts.into_iter().map(|some| Output::Send(link, some)));
+        let unsaved = self.keeping.unsaved_requests(state);
+        let (receipts, is_last) =
+            (session.receipts).take_part(state, unsaved, self.budget, self.receipt_key);
+        if !receipts.is_empty() {
+            outputs.push(Output::Send(link, ToSite::Receipts(receipts)));
         }
+        let step = match is_last {
+            true => session.roster.next_step(state),
+            // The site's answer to this part calls for the next.
+            false => Step::Part(Vec::new()),
+        };
         let (roster, omitted) = match step {
             Step::Last {
                 roster,
@@ -111,28 +110,4 @@ impl LeaderState {
         self.tell_every_start(state, outputs, site);
         self.tell_version(state, outputs, site);
     }
-}
-
-/// The receipts for the requests that these `listings` will have a holder purge for. No keeper may have those
-/// requests yet, and if the ledger then loses them, only the receipts tell why the records are gone. One that
-/// a site has given back is safe at that site.
-fn receipts_for_purges(state: &State, key: ReceiptKey, listings: &[Listing]) -> Vec<ToSite> {
-    let due = listings
-        .iter()
-        .filter(|(_, status)| status.awaits(Claim::Purged));
-    let is_new = |&id: &_| state.erasures().get(id).is_some_and(|it| !it.restored);
-    let mut subjects = state.subjects_for(due.map(|&(id, _)| id).filter(is_new));
-    subjects.retain(
-        |it| !matches!(it, tamsin_protocol::Subject::Remark(each) if !each.remark.has_receipt()),
-    );
-    let membership = state.governance().membership();
-    let receipts = subjects.into_iter().map(|it| {
-        let sender = it.sender_key(membership);
-        key.issue(it, sender)
-    });
-    let parts = receipts.chunks(CALL_PATIENTS_MAX);
-    parts
-        .into_iter()
-        .map(|some| ToSite::Receipts(some.collect()))
-        .collect()
 }

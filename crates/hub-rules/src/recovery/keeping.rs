@@ -370,9 +370,9 @@ impl Keeping {
         })
     }
 
-    /// Whether a quorum has saved a copy of every request so far.
-    pub(crate) fn has_every_request(&self, state: &State) -> bool {
-        self.kept.reach.requests >= state.reach().requests
+    /// A quorum has saved all but at most this many of the newest requests.
+    pub(crate) fn unsaved_requests(&self, state: &State) -> usize {
+        (state.reach().requests).saturating_sub(self.kept.reach.requests)
     }
 
     /// How many changes a quorum has yet to save a copy of.

@@ -1,5 +1,7 @@
 //! No list and no holder's return makes one step of the leader long.
 
+use std::collections::BTreeSet;
+
 use tamsin_protocol::*;
 
 use crate::charts::{UNSTATED, assertion};
@@ -59,6 +61,49 @@ fn no_step_makes_many_receipts_for_widely_linked_patients_nor_does_a_repeat() {
     }
     let erased = script.hub.state().erasures().all().len();
     assert_eq!(erased, 40 * PERSON_IDENTIFIERS_MAX);
+}
+
+#[test]
+fn a_holder_that_returns_gets_receipts_in_short_steps_and_only_for_what_the_keepers_lack() {
+    let mut script = Script::founded(2);
+    let list = link_widely(&mut script, 60);
+    let enrol = Call::Enrol {
+        commitment: script.commitment(HOLDER, &list),
+        pseudonyms: list.clone(),
+    };
+    script.call(HOLDER, enrol);
+    let (saved, unsaved) = list.split_at(45);
+    erase_all(&mut script, BYSTANDER, saved.to_vec());
+    script.stalled.extend([HOLDER, BYSTANDER]);
+    for (number, &id) in (1_000..).zip(unsaved) {
+        send(&mut script, BYSTANDER, number, Call::erase([id]));
+        script.write_all();
+    }
+
+    script.said.clear();
+    script.hello(HOLDER, 2, None);
+    let mut given = BTreeSet::new();
+    loop {
+        let said = std::mem::take(&mut script.said);
+        let receipts = said.iter().flat_map(|said| match said {
+            (HOLDER, ToSite::Receipts(receipts)) => &receipts[..],
+            _ => &[],
+        });
+        assert!(receipts.clone().count() <= 25_000);
+        given.extend(receipts.filter_map(|it| Some(it.request()?.pseudonym)));
+        if said.iter().any(|said| matches!(said.1, ToSite::Welcome(_))) {
+            break;
+        } else if said
+            .iter()
+            .any(|said| matches!(said.1, ToSite::RosterPart(_)))
+        {
+            script.say(HOLDER, ToHub::RosterPartReceived);
+        }
+        script.pass(50, &[BYSTANDER]);
+    }
+    assert!(unsaved.iter().all(|id| given.contains(id)));
+    // A linked request counts twice among the unsaved, so as many of the newest saved ones come too.
+    assert!(!saved[..30].iter().any(|id| given.contains(id)));
 }
 
 /// Each chart at the first hospital has a placeholder, and a link to a number that a chart at the second carries.
