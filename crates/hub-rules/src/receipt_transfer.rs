@@ -22,10 +22,10 @@ impl ReceiptTransfer {
         Self { site, next: 0 }
     }
 
-    /// About how many receipts the next part has, if the newest so many requests are `unsaved`.
-    pub(super) fn cost(&self, state: &State, unsaved: usize, budget: Budget) -> usize {
+    /// About how many receipts the next part has.
+    pub(super) fn cost(&self, state: &State, first_unsaved: usize, budget: Budget) -> usize {
         let (graph, mut receipts) = (state.links().graph(), 0);
-        for (_, id) in self.due(state, unsaved) {
+        for (_, id) in self.due(state, first_unsaved) {
             receipts += graph.links_among(once(id));
             if receipts >= part_receipts(budget) {
                 break;
@@ -38,14 +38,14 @@ impl ReceiptTransfer {
     pub(super) fn take_part(
         &mut self,
         state: &State,
-        unsaved: usize,
+        first_unsaved: usize,
         budget: Budget,
         key: ReceiptKey,
     ) -> (Vec<Receipt>, bool) {
         let membership = state.governance().membership();
         let (mut part, mut covered) = (Vec::new(), HashSet::new());
         let (mut next, mut is_last) = (self.next, true);
-        for (index, id) in self.due(state, unsaved) {
+        for (index, id) in self.due(state, first_unsaved) {
             let is_covered = covered.contains(&id);
             if !is_covered && part.len() >= part_receipts(budget) {
                 is_last = false;
@@ -69,9 +69,9 @@ impl ReceiptTransfer {
     }
 
     /// A request that a site has given back is safe at that site.
-    fn due(&self, state: &State, unsaved: usize) -> impl Iterator<Item = (usize, Pseudonym)> {
+    fn due(&self, state: &State, first_unsaved: usize) -> impl Iterator<Item = (usize, Pseudonym)> {
         let (erasures, site) = (state.erasures(), self.site);
-        let first = self.next.max(erasures.all().len().saturating_sub(unsaved));
+        let first = self.next.max(first_unsaved);
         erasures.owed_from(site, first).filter_map(move |index| {
             let (id, erasure) = erasures.all().at(index);
             let (_, status) = erasures.owed_listing(site, index).listing;

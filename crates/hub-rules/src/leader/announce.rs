@@ -307,7 +307,8 @@ impl LeaderState {
                     true => Report::Withdrawal,
                     false => Report::Link,
                 };
-                let (subjects, linked) = conclude_linking(state, site, reply);
+                let (subjects, linked) =
+                    conclude_linking(state, site, reply, self.keeping.first_unsaved(state));
                 self.tell_receipts(state, outputs, site, subjects);
                 let reply = ToSite::Reply(id, Reply::Linked(Box::new(linked)));
                 return self.confirm(state, outputs, now, site, report, reply);
@@ -422,8 +423,14 @@ fn statuses(state: &State, pseudonyms: &[Pseudonym]) -> Vec<ErasureStatus> {
         .expect("invariant 3: a request is in the ledger before it is acknowledged")
 }
 
-/// What `site` should keep of the links that it has named, and what it is told of them.
-fn conclude_linking(state: &State, site: SiteId, reply: LinkReply) -> (Vec<Subject>, Linked) {
+/// What `site` should keep of the links that it has named, and what it is told of them. It keeps their erased persons
+/// only from the `first_unsaved` erasure on, since one person can take thousands of receipts.
+fn conclude_linking(
+    state: &State,
+    site: SiteId,
+    reply: LinkReply,
+    first_unsaved: usize,
+) -> (Vec<Subject>, Linked) {
     let mut of_the_erased = reply.links.clone();
     of_the_erased.retain(|link| state.has_erased_end(link.ends));
     let named = of_the_erased
@@ -465,7 +472,13 @@ fn conclude_linking(state: &State, site: SiteId, reply: LinkReply) -> (Vec<Subje
         still_linked: reply.still_linked,
     };
     let ends = of_the_erased.iter().flat_map(|link| link.ends);
-    let mut subjects = state.subjects_for(ends.filter(|&end| state.erasures().get(end).is_some()));
+    let all = state.erasures().all();
+    let since = (first_unsaved < all.len()).then(|| all.at(first_unsaved).1.accepted);
+    let is_unsaved = |&end: &Pseudonym| {
+        let both = state.erasures().get(end).zip(since);
+        both.is_some_and(|(erasure, since)| erasure.accepted >= since)
+    };
+    let mut subjects = state.subjects_for(ends.filter(is_unsaved));
     let pairs = reply
         .links
         .iter()

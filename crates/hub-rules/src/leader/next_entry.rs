@@ -231,12 +231,12 @@ impl LeaderState {
             .collect();
         // Every reply waits for the keepers, so they go first.
         due.sort_by_key(|(site, _)| (welcomes.repaid_at(**site), !state.keepers().contains(site)));
-        let unsaved = self.keeping.unsaved_requests(state);
+        let first_unsaved = self.keeping.first_unsaved(state);
         let (mut listed, mut has_queue) = (0, false);
         for (&site, session) in due {
             if listed < WELCOME_PATIENTS_MAX {
-                let patients =
-                    session.roster.cost(state) + session.receipts.cost(state, unsaved, self.budget);
+                let patients = session.roster.cost(state)
+                    + session.receipts.cost(state, first_unsaved, self.budget);
                 listed += patients;
                 welcomes.charge(now, site, patients);
                 // No grant can overtake the welcome, which may be long on its way.

@@ -43,9 +43,9 @@ impl LeaderState {
         if session.roster.owed.is_stale(state) {
             return self.close(outputs, link);
         }
-        let unsaved = self.keeping.unsaved_requests(state);
+        let first_unsaved = self.keeping.first_unsaved(state);
         let (receipts, is_last) =
-            (session.receipts).take_part(state, unsaved, self.budget, self.receipt_key);
+            (session.receipts).take_part(state, first_unsaved, self.budget, self.receipt_key);
         if !receipts.is_empty() {
             outputs.push(Output::Send(link, ToSite::Receipts(receipts)));
         }

@@ -370,9 +370,11 @@ impl Keeping {
         })
     }
 
-    /// A quorum has saved all but at most this many of the newest requests.
-    pub(crate) fn unsaved_requests(&self, state: &State) -> usize {
-        (state.reach().requests).saturating_sub(self.kept.reach.requests)
+    /// A quorum has saved the request of every erasure before this index. Amendments count as requests, so
+    /// it may have saved a few more.
+    pub(crate) fn first_unsaved(&self, state: &State) -> usize {
+        let unsaved = (state.reach().requests).saturating_sub(self.kept.reach.requests);
+        state.erasures().all().len().saturating_sub(unsaved)
     }
 
     /// How many changes a quorum has yet to save a copy of.

@@ -106,6 +106,30 @@ fn a_holder_that_returns_gets_receipts_in_short_steps_and_only_for_what_the_keep
     assert!(!saved[..30].iter().any(|id| given.contains(id)));
 }
 
+#[test]
+fn late_links_bring_no_receipts_for_the_persons_whom_the_keepers_have() {
+    const IDENTIFIERS: usize = PERSON_IDENTIFIERS_MAX - 1;
+    let (mut script, ids) = (Script::founded(2), patients(0..20 * PERSON_IDENTIFIERS_MAX));
+    let (mut list, mut late) = (Vec::new(), Vec::new());
+    for person in ids.chunks(PERSON_IDENTIFIERS_MAX) {
+        linked(script.call(
+            HOLDER,
+            change(LinkAction::Add, &[person[..IDENTIFIERS].to_vec()]),
+        ));
+        list.push(person[0]);
+        late.push(vec![person[0], person[IDENTIFIERS]]);
+    }
+    erase_all(&mut script, BYSTANDER, list);
+    script.said.clear();
+    let reply = linked(script.call(HOLDER, change(LinkAction::Add, &late)));
+    assert_eq!(reply.waiting.len(), late.len());
+    let counts = script.said.iter().map(|said| match &said.1 {
+        ToSite::Receipts(receipts) => receipts.len(),
+        _ => 0,
+    });
+    assert!((late.len()..10 * late.len()).contains(&counts.sum()));
+}
+
 /// Each chart at the first hospital has a placeholder, and a link to a number that a chart at the second carries.
 #[test]
 fn a_placeholder_on_many_charts_does_not_part_the_orders_of_a_list() {
