@@ -21,14 +21,14 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::timeout;
 
-use crate::combining::{Combining, ServingPlan};
+use crate::combining::ServingPlan;
 use crate::comparing::{self, RETRY_PAUSE};
 use crate::input::{Input, LinkId, Waiter};
 use crate::log_format;
 use crate::log_writer::{self, LogTask};
 use crate::recovery_log::{self, RecoveryLog};
 use crate::served_log::{self, Lineage};
-use crate::serving::{Installed, Installer, Serving};
+use crate::serving::{Installed, Installer, Serving, gauged_combining};
 use crate::site_disk::SiteDisk;
 use crate::systems::Systems;
 use crate::view::View;
@@ -109,7 +109,7 @@ impl Driver {
             inputs: site.inputs.clone(),
             installer: Installer::start(
                 Arc::clone(&site.serving),
-                Combining::new(site.config.id, site.config.min_serving_share),
+                gauged_combining(&site.config, &site.serving, &site.engine)?,
                 site.inputs.clone(),
             )?,
             serving: Arc::clone(&site.serving),
