@@ -10,4 +10,4 @@
 
 **The test** is `no_low_score_allows_an_answer_without_members_whose_weight_can_matter` in `crates/learn/src/worth/tests.rs`.
 
-**The cost.** A slow learner at a weight over 0.05 is refused even if it adds little. So that no upgrade stops a running federation, earlier model specs of `mlp` and of Python learners still go by their scores once a handover has run out. For those, [the bug is open](../../tests/known_bugs/model/earlier_model_spec_trusts_a_low_score.py).
+**The cost.** A slow learner at a weight over 0.05 is refused even if it adds little. So that no upgrade stops a running federation, earlier model specs of `mlp` and of Python learners still go by their scores once a handover has run out. For those, [the site measures the loss](earlier_model_spec_trusts_a_low_score.md).

@@ -35,7 +35,7 @@ They rest on the gain of members that have found a planted sign, which is about 
 ## Models that are in use
 
 A federation may run a slow learner at a weight of 0.25 today, and refuse nothing because its scores are low. The new rule would refuse it all day from the upgrade on. So model specs of `mlp` and of Python learners from earlier releases still answer on a low score, once a handover has run out.
-That closes four of the five rows for them, and leaves the first open if the learner is slow. New model specs, and all trees, follow the new rule.
+That closes four of the five rows for them, and [a later measurement](a-loss-that-is-measured.md) closes the first. New model specs, and all trees, follow the new rule.
 
 ## What it costs
 

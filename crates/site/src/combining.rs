@@ -11,7 +11,7 @@ use tamsin_protocol::{Budget, Digest, Parts, SiteId, Version};
 
 use crate::error::Error;
 use crate::extent::{Extent, Makeup};
-use crate::shortfall::{Seating, Shortfall};
+use crate::shortfall::{MeasuredLoss, Seating, Shortfall};
 
 /// A hospital, this one or another, of which some members are not served. The rest are.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -159,6 +159,7 @@ pub(crate) fn hospitals_in(members: &Members) -> BTreeSet<SiteId> {
 pub(crate) struct Combining {
     pub(crate) site: SiteId,
     min_share: Option<f64>,
+    pub(crate) measured_loss: MeasuredLoss,
     /// With the name of its model spec.
     combiner: Option<(Digest, Box<dyn Combiner>)>,
     verdicts: Verdicts,
@@ -169,6 +170,7 @@ impl Combining {
         Self {
             site,
             min_share,
+            measured_loss: MeasuredLoss::default(),
             combiner: None,
             verdicts: Verdicts::default(),
         }
@@ -176,7 +178,10 @@ impl Combining {
 
     /// One for the same site, that has combined nothing.
     pub(crate) fn another(&self) -> Self {
-        Self::new(self.site, self.min_share)
+        Self {
+            measured_loss: self.measured_loss.clone(),
+            ..Self::new(self.site, self.min_share)
+        }
     }
 
     /// One that serves only members which this one has loaded, if it has combined an ensemble.
@@ -186,6 +191,10 @@ impl Combining {
             combiner: Some((*spec, combiner.loaded_only()?)),
             ..self.another()
         })
+    }
+
+    pub(crate) fn loaded_combiner(&self) -> Option<Box<dyn Combiner>> {
+        self.combiner.as_ref()?.1.loaded_only()
     }
 
     pub(crate) fn has_combined(&self, spec: Digest) -> bool {
@@ -288,7 +297,8 @@ impl Combining {
         }
         let mut extent = Extent::new(&hospitals, makeup, self.min_share);
         if makeup != Makeup::BaseAlone {
-            extent.shortfall = Shortfall::of(self.site, &hospitals, members, learner);
+            let is_loss = self.measured_loss.spec() == Some(version.spec);
+            extent.shortfall = Shortfall::of(self.site, &hospitals, members, learner, is_loss);
         }
         extent
     }

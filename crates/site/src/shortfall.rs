@@ -2,10 +2,12 @@
 //!
 //! [`Lineup`] is the rule. This gives it the hospitals' reports, and words its refusal.
 
+use std::sync::{Arc, Mutex};
+
 use tamsin_learn::Learner;
 use tamsin_learn::worth::{Hospital, Lineup, SHARE_LACKING_MAX, Worth};
 use tamsin_protocol::sealing::Members;
-use tamsin_protocol::{MemberReport, Presence, SiteId};
+use tamsin_protocol::{Digest, MemberReport, Presence, SiteId};
 
 use crate::error::Error;
 
@@ -27,11 +29,29 @@ pub(crate) struct Seating {
     pub(crate) share_lost: f64,
 }
 
+/// The model spec whose members were last measured to matter here, if any.
+#[derive(Clone, Default)]
+pub(crate) struct MeasuredLoss(Arc<Mutex<Option<Digest>>>);
+
+impl MeasuredLoss {
+    pub(crate) fn spec(&self) -> Option<Digest> {
+        *self.0.lock().expect("no holder panics")
+    }
+
+    pub(crate) fn set(&self, spec: Option<Digest>) {
+        *self.0.lock().expect("no holder panics") = spec;
+    }
+}
+
 /// What follows from the members that a site lacks, and whose they are.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Shortfall {
     pub(crate) worth: Worth,
     allows_answers: bool,
+    /// Whether low scores could allow an answer, so that the site must measure the loss for itself.
+    pub(crate) rests_on_scores: bool,
+    /// The members' share of the log-odds if none were lacking.
+    pub(crate) whole_share: f64,
     pub(crate) is_worth_a_handover: bool,
     pub(crate) are_shared: bool,
     fewest_at: SiteId,
@@ -48,6 +68,7 @@ impl Shortfall {
         hospitals: &[(Presence, Seating)],
         members: &Members,
         learner: &dyn Learner,
+        has_measured_loss: bool,
     ) -> Option<Self> {
         let blending = learner.blending();
         let sizes = members.reports.values().filter_map(whole_records);
@@ -86,7 +107,12 @@ impl Shortfall {
         let lineup = Lineup::of(&hospitals, in_version, blending, has_base);
         Some(Self {
             worth: lineup.worth(),
-            allows_answers: lineup.allows_answers(),
+            allows_answers: match has_measured_loss {
+                true => lineup.allows_answers_whatever_the_scores(),
+                false => lineup.allows_answers(),
+            },
+            rests_on_scores: lineup.rests_on_scores(),
+            whole_share: lineup.whole_share(),
             is_worth_a_handover: lineup.is_worth_a_handover(),
             are_shared: blending.shared,
             fewest_at,

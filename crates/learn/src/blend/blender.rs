@@ -13,10 +13,13 @@ use crate::ensemble::{MemberStatus, read_member};
 use crate::worth::{self, Scores};
 use crate::{Combined, Combiner, Error, Members};
 
+type NewCombiner = Arc<dyn Fn() -> Box<dyn Combiner> + Send + Sync>;
+
 pub(super) struct Blender {
-    pub base: Box<dyn Combiner>,
-    pub members: Box<dyn Combiner>,
-    pub blending: Blending,
+    new_base: NewCombiner,
+    base: Box<dyn Combiner>,
+    members: Box<dyn Combiner>,
+    blending: Blending,
 }
 
 /// A hospital whose members have a standing at this site.
@@ -50,6 +53,15 @@ fn share(blending: Blending, seats: &[Seat]) -> f64 {
 }
 
 impl Blender {
+    pub fn new(new_base: NewCombiner, members: Box<dyn Combiner>, blending: Blending) -> Self {
+        Self {
+            base: new_base(),
+            new_base,
+            members,
+            blending,
+        }
+    }
+
     /// The credit of this hospital, and then of each other. One that is not in the version has none.
     fn credits(&self, own: Option<&Bundle>, others: &[Option<View>]) -> Vec<Option<Credit>> {
         let others = others.iter().map(|it| it.map(|it| it.scarcity));
@@ -150,6 +162,11 @@ impl Combiner for Blender {
             has_seen_sepsis: (share_now < 1.0 && base.has_seen_sepsis)
                 || (share_now > 0.0 && members.has_seen_sepsis),
         }
+    }
+
+    fn loaded_only(&self) -> Option<Box<dyn Combiner>> {
+        let (new_base, members) = (Arc::clone(&self.new_base), self.members.loaded_only()?);
+        Some(Box::new(Self::new(new_base, members, self.blending)))
     }
 }
 

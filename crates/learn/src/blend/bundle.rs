@@ -12,6 +12,7 @@ use tamsin_protocol::{Part, Parts, Score};
 
 use super::Scarcity;
 use crate::Error;
+use crate::ensemble::read_member;
 
 /// One hospital's share in a blended model.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -50,6 +51,15 @@ impl Bundle {
             false => parts.shared.insert(0, header),
         }
         parts
+    }
+
+    /// As if the hospital had never had this shard.
+    pub fn without_shard(mut self, shard: u32) -> Self {
+        let is_other = |part: &Part| read_member(part).is_ok_and(|it| it.shard != shard);
+        self.members.shared.retain(is_other);
+        self.members.home.retain(is_other);
+        self.shards = self.shards.saturating_sub(1);
+        self
     }
 
     /// The shared parts of a contribution, less the members'. Parts that are no bundle stay as they

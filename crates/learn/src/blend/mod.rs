@@ -43,7 +43,8 @@ pub struct Blending {
     /// Whether the scores in the members' checkpoints, if they have any, replace this rule.
     pub heeds_scores: bool,
     /// Whether low scores let a site answer without the members. Only model specs of earlier releases have
-    /// this, since their hospitals may rely on it with a learner that is too slow for a handover.
+    /// this, since their hospitals may rely on it with a learner that is too slow for a handover. A site that
+    /// has [measured a loss](crate::worth::shows_a_loss) takes it back.
     pub trusts_scores: bool,
 }
 
@@ -228,10 +229,12 @@ impl Learner for Blended {
     }
 
     fn combiner(&self) -> Box<dyn Combiner> {
-        Box::new(Blender {
-            base: self.base.combiner(),
-            members: self.members.combiner(),
-            blending: self.blending,
-        })
+        let base = Arc::clone(&self.base);
+        let new_base = Arc::new(move || base.combiner());
+        Box::new(Blender::new(
+            new_base,
+            self.members.combiner(),
+            self.blending,
+        ))
     }
 }

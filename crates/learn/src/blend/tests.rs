@@ -62,13 +62,7 @@ fn combine(shared: bool, all: &[Parts]) -> Combined {
         full_at_records: FULL,
         shared,
     };
-    let (base, members) = (constants(), constants());
-    Blender {
-        base,
-        members,
-        blending,
-    }
-    .combine(&Members::among(all, Some(0)))
+    Blender::new(Arc::new(constants), constants(), blending).combine(&Members::among(all, Some(0)))
 }
 
 /// The members' share at the first hospital, in hundredths.
@@ -189,16 +183,12 @@ fn members_that_have_seen_no_sepsis_leave_the_base_to_serve_at_any_weight() {
     }
     let parts = bundle.pack();
     let risk = |weight| {
-        let (base, members, blending) = (constants(), constants(), Blending::SHARED.chosen(weight));
-        Blender {
-            base,
-            members,
-            blending,
-        }
-        .combine(&Members::alone(&parts))
-        .model
-        .unwrap()
-        .risk(&[])
+        let blending = Blending::SHARED.chosen(weight);
+        Blender::new(Arc::new(constants), constants(), blending)
+            .combine(&Members::alone(&parts))
+            .model
+            .unwrap()
+            .risk(&[])
     };
     assert_eq!([0.9, 1.0].map(risk), [f64::from(probability(-4.0)); 2]);
 }
@@ -209,12 +199,7 @@ fn the_members_of_mlp_get_a_large_share_only_if_the_hospitals_choose_it() {
     let usual = crate::learner(&spec).unwrap().blending();
     let parts = hospital(&[1_000_000; 4]);
     let percent = |blending| {
-        let (base, members) = (constants(), constants());
-        let mut blender = Blender {
-            base,
-            members,
-            blending,
-        };
+        let mut blender = Blender::new(Arc::new(constants), constants(), blending);
         let risk = blender
             .combine(&Members::alone(&parts))
             .model

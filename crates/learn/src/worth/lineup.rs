@@ -102,7 +102,22 @@ impl Lineup {
 
     /// Whether the site may answer with the members that it has.
     pub fn allows_answers(&self) -> bool {
-        self.lacks_few() || !self.can_matter() || self.is_vouched_for()
+        self.allows_answers_whatever_the_scores() || self.is_vouched_for()
+    }
+
+    /// The same at a site that has measured a loss which the scores miss.
+    pub fn allows_answers_whatever_the_scores(&self) -> bool {
+        self.lacks_few() || !self.can_matter()
+    }
+
+    /// Whether low scores could allow an answer without members that can matter.
+    pub fn rests_on_scores(&self) -> bool {
+        self.blending.trusts_scores && self.has_base && self.can_matter() && !self.are_proven()
+    }
+
+    /// The members' share of the log-odds if none were lacking.
+    pub fn whole_share(&self) -> f64 {
+        self.whole.1
     }
 
     /// Whether the model spec [trusts scores](Blending::trusts_scores), and those put the members at under a point.
@@ -114,9 +129,8 @@ impl Lineup {
         let unscored = self
             .served()
             .map(|(w, it)| (w, it.lacking * f64::from(is_unscored(it))));
-        self.blending.trusts_scores
+        self.rests_on_scores()
             && mean(unscored) <= SHARE_LACKING_MAX
-            && !self.are_proven()
             && self.worth().lacking <= POINTS_ALLOWED
     }
 

@@ -26,7 +26,7 @@ pub use self::lineup::{Hospital, Lineup, SHARE_LACKING_MAX, Worth};
 pub use self::scored::Scorecard;
 pub(crate) use self::scored::ScoredTally;
 pub use self::trial::{PATIENTS_SCORED_MAX, TOO_FEW_PATIENTS, Trial, is_held_out};
-pub use self::weight::{Scores, weighed};
+pub use self::weight::{Scores, shows_a_loss, weighed};
 
 /// The most that an answer may lose for want of members.
 pub const POINTS_ALLOWED: f64 = 1.0;

@@ -139,6 +139,20 @@ fn an_earlier_model_spec_goes_on_answering_without_members_that_score_low() {
 }
 
 #[test]
+fn a_loss_is_measured_only_if_it_is_over_a_point_and_no_chance() {
+    let shows = |gain, error, septic_patients| {
+        let score = Score {
+            septic_patients,
+            errors: [error; 8],
+            ..score([gain; 8])
+        };
+        shows_a_loss(score, 0.5)
+    };
+    assert!(shows(150, 40, 20) && shows(12, 4, 20));
+    assert!(!shows(9, 1, 20) && !shows(30, 15, 20) && !shows(150, 40, 8));
+}
+
+#[test]
 fn unmeasured_members_count_by_their_share_of_the_records() {
     for has_base in [true, false] {
         let answers_with = |records| {

@@ -92,9 +92,13 @@ impl Trial {
 
     /// Adds one patient's stays.
     pub fn add(&mut self, stays: &[impl AsRef<[Row]>]) {
-        let Some([base, members]) = &self.models else {
-            return;
-        };
+        if let Some(models) = self.models.clone() {
+            self.add_by(&models, stays);
+        }
+    }
+
+    /// The same, as judged by these [two ends](Model::weight_ends) of any model.
+    pub fn add_by(&mut self, [base, members]: &[Arc<dyn Model>; 2], stays: &[impl AsRef<[Row]>]) {
         let patient = self.patients;
         self.patients += 1;
         let mut rows = stays.iter().flat_map(AsRef::as_ref);

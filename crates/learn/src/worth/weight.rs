@@ -102,6 +102,14 @@ pub(super) fn has_found(score: Score) -> bool {
     Gains::alone(score).is_some_and(|it| proves_a_point(&it, FINDING))
 }
 
+/// Whether a score of the served model says that its members, at this share, add over a point, and not by chance.
+pub fn shows_a_loss(score: Score, share: f64) -> bool {
+    let (_, errors) = FINDING;
+    Gains::alone(score).is_some_and(|it| {
+        it.estimate(share) > POINTS_ALLOWED && it.less_errors(share, errors) > 0.0
+    })
+}
+
 /// The mean over hospitals proves little if some have found a pattern and others have not. Then the
 /// finders' scores count by themselves. A site believes its own, but no one other hospital's alone.
 fn is_proven_by_some(own: Option<Score>, others: &[Score]) -> bool {

@@ -112,14 +112,20 @@ fn install_all(
     queue: &mpsc::Receiver<Option<Delivery>>,
 ) {
     let (mut waiting, mut logged) = (None, None);
+    let mut heeded = combining.measured_loss.spec();
     loop {
         let delivery = match queue.recv_timeout(Duration::from_millis(STOPGAP_AFTER_MS)) {
             Ok(first) => queue.try_iter().fold(first, |_, later| later),
             Err(RecvTimeoutError::Timeout) if waiting.is_some() => waiting.take(),
-            Err(RecvTimeoutError::Timeout) => continue,
+            // A loss may have been measured since the last version was judged.
+            Err(RecvTimeoutError::Timeout) => match serving.current.load_full() {
+                Some(it) if heeded != combining.measured_loss.spec() => it.source.clone(),
+                _ => continue,
+            },
             Err(RecvTimeoutError::Disconnected) => return,
         };
         drop(waiting);
+        heeded = combining.measured_loss.spec();
         waiting = serving.replace(&mut combining, delivery);
         let kept = waiting.as_ref().and(serving.installed());
         if let Some(Installed { name, .. }) = kept

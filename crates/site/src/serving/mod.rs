@@ -5,6 +5,7 @@
 //! asked to let go early, and start again on the new version.
 
 mod answering;
+mod gauge;
 mod installer;
 mod leased;
 mod stopgap;
@@ -13,4 +14,5 @@ mod tests;
 
 pub(crate) use self::answering::{Installed, Serving};
 pub use self::answering::{MustGiveWay, Served};
+pub(crate) use self::gauge::gauged_combining;
 pub(crate) use self::installer::Installer;

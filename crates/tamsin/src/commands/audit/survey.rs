@@ -91,6 +91,7 @@ fn place(is_mirror: bool, path: &str) -> Place {
         ["contributed", _] => Place::Label,
         ["mirror-mount-point" | "process" | "webhook.json" | "webhook.new"]
         | ["served-versions" | "offered-contributions" | "candidate-score.json" | "score"]
+        | ["members-matter" | "members-matter.draft"]
         | ["retired", "v1" | "v1-draft"] => Place::Bookkeeping,
         ["recovery-log", name] if is_recovery_log(name) => Place::Bookkeeping,
         ["recovery-log", "confirmed" | "stamp" | "stamp.draft"] | ["stamp" | "stamp.draft"] => {
