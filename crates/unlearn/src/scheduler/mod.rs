@@ -410,6 +410,10 @@ impl Scheduler {
             .drop_dismissed()
             .into_iter()
             .for_each(|lineage| self.erasures.stop_awaiting(lineage));
+        if self.resources.checkpoint_store.take_new_damage() {
+            self.contributed.mend();
+            (lineages.active.iter_mut()).for_each(|lineage| lineage.trainer.remake_rotten());
+        }
         self.drop_damaged(lineages);
         self.take_back_readable(lineages);
         self.take_in_removal(lineages, now);
