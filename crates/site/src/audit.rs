@@ -39,6 +39,12 @@ impl Site {
         &self,
         Challenge { nonce, pause_loads }: Challenge,
     ) -> Result<Statement, Error> {
+        if pause_loads {
+            // The auditor is about to read the files, and could not tell rot from something hidden.
+            let engine = Arc::clone(&self.engine);
+            (spawn_blocking(move || engine.check_checkpoints()).await)
+                .map_err(|_| Error::stopping())?;
+        }
         let mut pause = self.loads.pause.lock().await;
         let closed = match pause.take() {
             Some((_, closed)) if !pause_loads => closed,

@@ -55,7 +55,7 @@ impl Settings {
     }
 
     pub(crate) fn contributed_folder(&self) -> PathBuf {
-        self.dir.join("contributed")
+        self.dir.join(crate::checkpoint::store::CONTRIBUTED)
     }
 
     pub(crate) fn record_folders(&self) -> Vec<PathBuf> {

@@ -304,8 +304,31 @@ async fn records_are_caught_in_a_superseded_frame_in_padding_and_in_a_second_lab
     let label_end = checkpoint.len() - 4;
     let label_start = label_end - number_at(&checkpoint, label_end);
     checkpoint[label_start..label_end].fill(b'x');
-    fs::write(path, checkpoint)?;
+    // An honest site would mend a file of its own before the auditor came to it.
+    fs::write(format!("{}0", path.display()), checkpoint)?;
     expect(&cluster, &[], 1, "patients in it: data/checkpoints/").await;
+    Ok(())
+}
+
+#[tokio::test]
+async fn checkpoints_that_rot_while_the_site_runs_fail_no_audit() -> Result<()> {
+    let (cluster, _) = federation(replaying()).await?;
+    cluster.settle().await?;
+    let count = files(&cluster, "checkpoints").len();
+    for (place, folder) in ["checkpoints", "checkpoints", "contributed"]
+        .iter()
+        .enumerate()
+    {
+        for (path, mut bytes) in files(&cluster, folder) {
+            // First in the learner's state, and then in the label.
+            let at = if place == 0 { bytes.len() / 2 } else { 10 };
+            bytes[at] ^= 1;
+            fs::write(path, bytes)?;
+        }
+        expect(&cluster, &[], 0, "no superseded records").await;
+        cluster.settle().await?;
+        assert_eq!(files(&cluster, "checkpoints").len(), count);
+    }
     Ok(())
 }
 

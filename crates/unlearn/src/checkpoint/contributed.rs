@@ -56,6 +56,17 @@ impl ContributedLabels {
         Ok((contributed, labels))
     }
 
+    /// Writes each file again that is not as it was written.
+    pub fn mend(&self) {
+        for (label, path) in &self.files {
+            let bytes = file::encode(&self.secret, &[], label);
+            if self.disk.read_all(path).is_ok_and(|found| found != bytes) {
+                let written = self.disk.write(path, 0, &bytes);
+                _ = written.and_then(|()| self.disk.truncate(path, bytes.len() as u64));
+            }
+        }
+    }
+
     /// Gives each of `labels` a file. The other files go to the trash of `checkpoint_store`, which
     /// is emptied only after what was retired has been logged.
     ///

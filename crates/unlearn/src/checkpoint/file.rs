@@ -96,6 +96,11 @@ pub(crate) fn is_whole(secret: &Secret, file: &[u8], label: &Label) -> bool {
     digest_of(secret, state) == label.head.checkpoint && file == encode(secret, state, label)
 }
 
+/// Whether `file` is byte for byte that of a label without a state.
+pub(super) fn is_bare_label(secret: &Secret, file: &[u8]) -> bool {
+    label_in(secret, file).is_some_and(|label| file == encode(secret, &[], &label))
+}
+
 /// The learner's state in a checkpoint's file, or the whole file if it is too torn to tell.
 pub(crate) fn state_in(file: &[u8]) -> &[u8] {
     let lengths = [file.first_chunk(), file.last_chunk()].into_iter();

@@ -61,6 +61,11 @@ impl Checkpoint {
         }
     }
 
+    /// Whether its file has been found damaged while the site runs.
+    pub fn has_rotted(&self) -> bool {
+        matches!(&self.body, Body::Disk(stored) if stored.is_damaged())
+    }
+
     /// The learner's state, checked against the digest if it comes from a file.
     pub fn state(&self) -> Result<Arc<Vec<u8>>, Error> {
         match &self.body {

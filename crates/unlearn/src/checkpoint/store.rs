@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
@@ -14,6 +15,9 @@ use super::folder::Folder;
 use super::label::{Label, Patients};
 use super::{Body, Checkpoint, digest_of};
 use crate::training_plan::{Ancestry, TrainingPlan};
+
+/// The folder of the contributed labels, which lies beside that of the checkpoints.
+pub(crate) const CONTRIBUTED: &str = "contributed";
 
 /// A file in the checkpoint store.
 #[derive(Clone)]
@@ -40,11 +44,29 @@ pub(crate) struct FileHandle {
     /// The file's bytes, once an erasure has taken them off the disk. It is locked while the file
     /// is written or read.
     evacuated: Mutex<Option<Vec<u8>>>,
+    is_damaged: AtomicBool,
 }
 
 impl FileHandle {
     pub fn length_bytes(&self) -> u64 {
         self.file.length_bytes
+    }
+
+    /// Whether a [check](CheckpointStore::check) has found other bytes than were written.
+    pub fn is_damaged(&self) -> bool {
+        self.is_damaged.load(Ordering::SeqCst)
+    }
+
+    /// Reads the file, and says whether it is newly found damaged. One that is gone is only lost.
+    fn check(&self) -> bool {
+        let CheckpointStore { disk, secret, .. } = &*self.checkpoint_store;
+        let bytes = {
+            let evacuated = self.evacuated.lock();
+            evacuated.is_none().then(|| disk.read_all(&self.file.path))
+        };
+        let is_damaged = (bytes.and_then(Result::ok).zip(self.file.label.as_ref()))
+            .is_some_and(|(bytes, label)| !file::is_whole(secret, &bytes, label));
+        is_damaged && !self.is_damaged.swap(true, Ordering::SeqCst)
     }
 
     /// The learner's state, if it can be read and still has this digest.
@@ -181,6 +203,7 @@ pub(crate) struct CheckpointStore {
     secret: Secret,
     folder: Folder,
     inventory: Mutex<Inventory>,
+    has_new_damage: AtomicBool,
 }
 
 impl CheckpointStore {
@@ -200,6 +223,7 @@ impl CheckpointStore {
             secret,
             folder,
             inventory,
+            has_new_damage: AtomicBool::default(),
         });
         let mut recovered = Recovered::default();
         for file_name in checkpoint_store.disk.list(&checkpoint_store.folder.path)? {
@@ -345,7 +369,36 @@ impl CheckpointStore {
                 handle: handle.clone(),
             },
             evacuated: Mutex::default(),
+            is_damaged: AtomicBool::default(),
         })
+    }
+
+    /// Reads every checkpoint that is in use, and each contributed label. Says whether it has
+    /// found new damage.
+    pub fn check(&self) -> bool {
+        let labels = &self.folder.path.with_file_name(CONTRIBUTED);
+        let handles = Vec::from_iter(
+            self.inventory
+                .lock()
+                .in_use
+                .values()
+                .map(|it| it.handle.clone()),
+        );
+        // Only one handle is held at a time, since that keeps its file.
+        let is_damaged = |handle: &&Weak<FileHandle>| handle.upgrade().is_some_and(|it| it.check());
+        let has_bad_label = |name: &String| {
+            let bytes = self.disk.read_all(&labels.join(name));
+            bytes.is_ok_and(|it| !it.is_empty() && !file::is_bare_label(&self.secret, &it))
+        };
+        let has_found = handles.iter().filter(is_damaged).count() > 0
+            || (self.disk.list(labels).unwrap_or_default().iter()).any(has_bad_label);
+        self.has_new_damage.fetch_or(has_found, Ordering::SeqCst);
+        has_found
+    }
+
+    /// Whether a check has found damage since the last call.
+    pub fn take_new_damage(&self) -> bool {
+        self.has_new_damage.swap(false, Ordering::SeqCst)
     }
 
     pub fn spill_to(&self, scratch: &Scratch) {

@@ -1,10 +1,13 @@
 //! Looks at the present records as a whole: at a sample, whose cost does not grow with them, or at all.
 
-use tamsin_protocol::Pseudonym;
+use tamsin_learn::worth::PATIENTS_SCORED_MAX;
+use tamsin_protocol::{Layout, Pseudonym};
 use tamsin_records::{Census, Row};
 
 use super::Engine;
 use crate::error::Error;
+use crate::placement::Placement;
+use crate::training_plan::is_held_out;
 
 /// So many patients give any share to within about one part in a hundred.
 const SAMPLE_PATIENTS: usize = 5_000;
@@ -31,6 +34,40 @@ impl Engine {
         let mut count = 0;
         self.each_stay(everyone, |rows| count += u64::from(is_wanted(rows)))?;
         Ok(count)
+    }
+
+    /// Patients on whom the members of so many `shards` can be judged, each with the shard whose member has
+    /// learned from them. A single shard has only those whom it holds out, if it does.
+    pub fn unseen_patients(&self, shards: u32, holds_out: bool) -> Vec<(Option<u32>, Pseudonym)> {
+        let index = self.resources.store.index.read();
+        let patients = index.entries.iter().filter(|(patient, entry)| {
+            entry.summary.rows > 0 && !index.set_aside.contains(*patient)
+        });
+        let unseen = patients
+            .enumerate()
+            .filter_map(|(rank, (&patient, _))| match shards {
+                0 | 1 => (holds_out && is_held_out(rank, patient)).then_some((None, patient)),
+                _ => Some((
+                    Some(Placement::of(patient, Layout { shards, slices: 1 }).shard),
+                    patient,
+                )),
+            });
+        unseen.take(PATIENTS_SCORED_MAX).collect()
+    }
+
+    /// One patient's stays.
+    pub fn stays_of(&self, patient: Pseudonym) -> Result<Vec<Vec<Row>>, Error> {
+        let mut stays = Vec::new();
+        self.each_stay(vec![patient], |rows| stays.push(rows.to_vec()))?;
+        Ok(stays)
+    }
+
+    /// Reads every checkpoint's file, and has those that are damaged made again. It is not idle meanwhile.
+    pub fn check_checkpoints(&self) {
+        if self.resources.checkpoint_store.check() {
+            tracing::warn!("a checkpoint is damaged, and will be made again");
+            self.inbox.recheck();
+        }
     }
 
     fn each_stay(

@@ -295,6 +295,17 @@ impl Trainer for Replay {
         });
     }
 
+    /// As after a load, the member serves until the run has overwritten it.
+    fn remake_rotten(&mut self) {
+        for (shard, Shard { slots, .. }) in (0..).zip(&self.shards) {
+            if let Some(slice) = slots.iter().position(Checkpoint::has_rotted) {
+                let slice = slice as u32;
+                let first = self.resume_point(Placement { shard, slice });
+                self.replay_queue.change(first);
+            }
+        }
+    }
+
     fn next_task(
         &mut self,
         urgency: Urgency,

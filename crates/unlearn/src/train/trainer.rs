@@ -134,6 +134,9 @@ pub(crate) trait Trainer: Send {
     /// What [`Self::incumbent`] gave, or else [`Self::serving`], cannot be used.
     fn lose(&mut self, shard: u32);
 
+    /// Has each checkpoint made again whose file [has rotted](Checkpoint::has_rotted).
+    fn remake_rotten(&mut self);
+
     /// The next task among the shards that are `ready`.
     fn next_task(
         &mut self,

@@ -230,6 +230,17 @@ impl Trainer for Subtract {
         self.start_over(shard);
     }
 
+    fn remake_rotten(&mut self) {
+        for number in 0..self.plan.layout.shards {
+            let shard = &mut self.shards[number as usize];
+            if (shard.head.as_ref()).is_some_and(|head| head.checkpoint.has_rotted()) {
+                self.start_over(number);
+            } else if shard.saved.take_if(|saved| saved.has_rotted()).is_some() {
+                shard.save_at = Some(Timestamp::ZERO);
+            }
+        }
+    }
+
     fn next_task(
         &mut self,
         allowed: Urgency,
