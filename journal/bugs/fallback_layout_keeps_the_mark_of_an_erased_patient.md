@@ -6,6 +6,6 @@
 
 **Cause.** The fallback took over by one rule and gave way by another, so the history decided in between.
 
-**Fix.** We undid the fallback, and [the bug that it had mended](held_back_layout_takes_over_after_a_lost_disk.md) is open again.
+**Fix.** We undid the fallback, and [the bug that it had mended](held_back_layout_takes_over_after_a_lost_disk.md) got another fix.
 
-**Test.** The expected failure of that bug shows that no fallback is left.
+**Test.** It has none of its own, since no fallback is left.

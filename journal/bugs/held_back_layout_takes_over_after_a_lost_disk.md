@@ -10,4 +10,9 @@
 
 **What else was weighed.** The site could have set its layout aside until its next start. But the first part of a resend would then have decided the layout for good.
 
-**Test.** [The script](../../tests/known_bugs/model/held_back_layout_takes_over_after_a_lost_disk.py) is an expected failure.
+**Fix.** While a layout waits, the site notes the one in service beside `site.toml`, which a lost `data/` leaves alone and a backup of the keys has. An emptied or restored site trains that layout until no records are missing and it is at rest. Then the waiting layout is tried again by the usual rule.
+So there is still only one rule by which a layout takes over, and the site ends where it stood before the loss.
+
+**Cost.** A site that loses its disk during a change of layout trains both layouts again. A hospital that sets up a new folder with such a layout still gets it untried.
+
+**Test.** [The script](../../tests/known_bugs/fixed/held_back_layout_takes_over_after_a_lost_disk.py) now sends the records in two parts with a restart between them. It fails on the earlier program.
