@@ -5,7 +5,7 @@ mod rewriting;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
 pub use rewriting::RewritingFile;
@@ -38,6 +38,21 @@ pub fn folder_of(path: &Path) -> &Path {
 /// Makes the content of a file, or the names in a folder, durable.
 pub fn sync(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()
+}
+
+/// Makes the way to a file or a folder durable, however many of the folders above it are new. One that
+/// this user may not read, or that lies on another disk, was not made for it.
+pub fn sync_name(path: &Path) -> io::Result<()> {
+    let path = fs::canonicalize(path)?;
+    let disk = fs::metadata(&path)?.dev();
+    for folder in path.ancestors().skip(1) {
+        match File::open(folder) {
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {}
+            Ok(folder) if folder.metadata()?.dev() != disk => break,
+            folder => folder?.sync_all()?,
+        }
+    }
+    Ok(())
 }
 
 /// Makes later reads come from the device. The kernel's cache can hide rot, and after a failed sync it

@@ -142,7 +142,8 @@ impl NewFolder {
     /// Writes durably into `dir`, which must be missing or empty, and is left so on failure.
     pub fn write(&self, dir: &Path) -> Result<(), Error> {
         let existed = dir.exists();
-        fs::create_dir_all(dir).map_err(Error::file(dir))?;
+        let made = fs::create_dir_all(dir).and_then(|()| tamsin_files::sync_name(dir));
+        made.map_err(Error::file(dir))?;
         let empty = fs::read_dir(dir)
             .map_err(Error::file(dir))?
             .next()

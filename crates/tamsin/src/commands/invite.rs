@@ -135,6 +135,9 @@ async fn issue(
     let file = file.with_context(|| format!("cannot create {}", output.display()))?;
     let issued = retry_change(PATIENCE, || site.post("/v1/invitations", request)).await;
     let invitation = issued.inspect_err(|_| _ = fs::remove_file(output))?;
-    serde_json::to_writer_pretty(file, &invitation)?;
+    serde_json::to_writer_pretty(&file, &invitation)?;
+    // The ledger now holds a place for this invitation, and its secret is nowhere else.
+    let synced = (file.sync_all()).and_then(|()| tamsin_files::sync_name(output));
+    synced.with_context(|| format!("cannot write {}", output.display()))?;
     Ok(invitation)
 }

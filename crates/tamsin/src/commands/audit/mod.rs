@@ -184,17 +184,12 @@ fn save(path: &Path, report: &str) -> io::Result<()> {
         return Ok(());
     }
     file.sync_all()?;
-    sync_name(path)
-}
-
-fn sync_name(path: &Path) -> io::Result<()> {
-    let path = fs::canonicalize(path)?;
-    File::open(path.parent().unwrap_or(&path))?.sync_all()
+    tamsin_files::sync_name(path)
 }
 
 fn new_report_file(config: &SiteConfig) -> Result<PathBuf> {
     let folder = config.data_dir.join("audits");
-    let made = fs::create_dir_all(&folder).and_then(|()| sync_name(&folder));
+    let made = fs::create_dir_all(&folder).and_then(|()| tamsin_files::sync_name(&folder));
     made.with_context(|| {
         format!(
             "cannot make {}; name a file with --report",
