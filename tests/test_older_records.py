@@ -255,8 +255,8 @@ def test_a_load_without_a_time_changes_nothing_that_a_dated_load_wrote(
     assert (reply["stored"], reply["left_out"], reply["stays_needing_as_of"]) == (2, 3, [2])
     file = tmp_path / "old.csv"
     file.write_text(HEADER + old)
-    said = load(net, file).stderr
-    assert "--as-of" in said and "old.csv, row 2" in said
+    done = load(net, file)
+    assert done.returncode == 4 and "--as-of" in done.stderr and "old.csv, row 2" in done.stderr
     assert tamsin.Client.from_cluster(net.folder).load(pandas.read_csv(file)).stays_left_out == [2]
     assert json.loads(load(net, file, "--as-of", "2026-03-03T00:00:00Z").stdout)["stored"] == 3
 

@@ -79,7 +79,8 @@ def test_no_door_takes_an_id_in_disguise(federation: Callable[..., Federation], 
     """The erasure of 0070012 would miss records that were stored under any of these."""
     net = federation(1).start()
     site, path = Client.from_cluster(net.folder), tmp_path / "icu.csv"
-    for spelling in ["'0070012", '"0070012"', "b'0070012'", "=0070012", "００７００１２", "007\u200b0012", "007\ufffd0012"]:
+    marked = ["'0070012", '"0070012"', "b'0070012'", "=0070012", "“0070012”", "['0070012']", "(0070012)"]
+    for spelling in [*marked, "００７００１２", "007\u200b0012", "007\ufffd0012", "007\xad0012"]:
         table = pandas.DataFrame({"patient_id": [spelling], "encounter_id": "1", "hour": 1, "SepsisLabel": 0})
         table.to_csv(path, index=False)
         with pytest.raises(AssertionError, match="the id"):

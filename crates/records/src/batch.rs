@@ -44,6 +44,17 @@ pub struct Place {
     pub row: u32,
 }
 
+impl Stay {
+    /// Refuses it if it is longer than one in a request may be. Its rows must be in order.
+    pub fn require_within_limits(&self) -> Result<(), Error> {
+        let hours = self.rows.chunk_by(|a, b| a.hour == b.hour).count();
+        match hours > STAY_HOURS_MAX || self.rows.len() > STAY_ROWS_MAX {
+            true => Err(Error::StayTooLong),
+            false => Ok(()),
+        }
+    }
+}
+
 impl Batch {
     /// How many rows of the request each stay had, counting those that repeated an earlier one.
     pub fn rows_sent(&self) -> Vec<u64> {
@@ -103,11 +114,7 @@ impl Batch {
 
     /// Refuses a stay that is longer than a request's may be. The stays must be in order.
     pub(crate) fn limit_stays(&self) -> Result<(), Error> {
-        let hours = |stay: &Stay| stay.rows.chunk_by(|a, b| a.hour == b.hour).count();
-        match self.stays.iter().any(|stay| hours(stay) > STAY_HOURS_MAX) {
-            true => Err(Error::StayTooLong),
-            false => Ok(()),
-        }
+        self.stays.iter().try_for_each(Stay::require_within_limits)
     }
 
     /// Orders each stay by hour, and refuses two different rows under one key.

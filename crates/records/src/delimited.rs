@@ -6,7 +6,7 @@ use crate::header::{Field, is_header, resolve};
 use crate::numbers::{Numbers, WITHDRAWN};
 use crate::partition::Given;
 use crate::table::{Cells, Flaw, Problem, Reader};
-use crate::{Column, Columns, Day, Error, Labels, Record, Row, Schema, Stay};
+use crate::{Column, Columns, Day, Encounter, Error, Labels, Record, Row, Schema, Stay};
 
 /// Hands each row to `sink`. A table can still be refused after its last row, so nothing may be
 /// stored before this returns. `hour_heading` is a further name for the column `hour`.
@@ -36,14 +36,21 @@ pub(crate) fn scan<E: From<Error>>(
         schema,
         numbers: Numbers::default(),
     };
-    let mut number = 1;
+    let is_one_stay = given.is_one_stay && !table.fields.contains(&Field::Column(Column::Patient));
+    let (mut number, mut only_stay) = (1, None::<String>);
     let in_row = |row, flaw: Flaw| match flaw.problem {
         Problem::Io(error) => Error::Io(error),
         problem => Error::RowText { row, problem },
     };
     while let Some(cells) = reader.next_row().map_err(|flaw| in_row(number, flaw))? {
         match table.record(number, cells) {
-            Ok(record) => sink(record)?,
+            Ok(record) => {
+                let stay = || Encounter::of(record.encounter).as_str();
+                if is_one_stay && only_stay.get_or_insert_with(|| stay().into()) != stay() {
+                    return Err(Error::SeveralStays { row: number }.into());
+                }
+                sink(record)?
+            }
             // Files that were joined end to end repeat their header.
             Err(_) if cells.iter().eq(header.iter()) && schema.labels == Labels::Required => {
                 continue;

@@ -117,6 +117,11 @@ pub enum Error {
          rename it, or move it away"
     )]
     NamedLikeACopy,
+    #[error(
+        "row {row} begins a second encounter in a .psv file that has only its name for a patient's id, \
+         so strangers might become one patient; add a column patient_id"
+    )]
+    SeveralStays { row: u64 },
     #[error(transparent)]
     Io(#[from] std::io::Error),
 }
@@ -132,6 +137,7 @@ impl Error {
             | Self::Unnamed { row, .. }
             | Self::NotRowNumbers { row, .. }
             | Self::NotARecord { row }
+            | Self::SeveralStays { row }
             | Self::RowText { row, .. }
             | Self::UnknownColumn { row, .. } => Some(*row),
             _ => None,

@@ -9,8 +9,8 @@ use flate2::read::MultiGzDecoder;
 
 use crate::partition::Given;
 use crate::{
-    Batch, BatchBuilder, Census, CensusTaker, Column, Columns, Error, Fault, Labels, Listing,
-    Record, STAY_HOURS_MAX, Schema, day, delimited, parquet,
+    Batch, BatchBuilder, Census, CensusTaker, Column, Columns, Encounter, Error, Fault, Labels,
+    Listing, Record, STAY_HOURS_MAX, Schema, day, delimited, parquet,
 };
 
 const PROGRESS_ROWS: u64 = 10_000;
@@ -72,6 +72,8 @@ fn name_psv_stay(path: &Path, schema: &Schema, given: &mut Given) -> Result<(), 
     if is_named_like_a_copy(&name.to_string_lossy()) {
         return Err(Error::NamedLikeACopy);
     }
+    given.is_one_stay =
+        schema.labels == Labels::Required && !given.columns.contains(&Column::Patient);
     for (column, id) in [
         (Column::Patient, name.as_encoded_bytes()),
         (Column::Encounter, PSV_ENCOUNTER),
@@ -157,7 +159,7 @@ pub fn check_files<'a>(
             record.patient.clone_into(&mut last_id);
         }
         note(&patient, record);
-        Ok::<_, Error>(hasher.hash_one((&patient, record.encounter)))
+        Ok::<_, Error>(hasher.hash_one((&patient, Encounter::of(record.encounter))))
     };
     let (mut last_hours, mut disordered, mut rows) = (HashMap::new(), HashSet::new(), 0);
     let (mut census, mut dates) = (CensusTaker::default(), HashMap::new());

@@ -22,6 +22,11 @@ const MASKED_BYTES_MAX: usize = 20;
 /// What programs put between a number's thousands.
 const GROUP_MARKS: [char; 5] = [',', '\u{a0}', '\u{202f}', '\'', '’'];
 
+/// What programs and word processors put around a text.
+const QUOTATION_MARKS: [char; 14] = [
+    '"', '\'', '`', '´', '‘', '’', '‚', '“', '”', '„', '«', '»', '‹', '›',
+];
+
 /// A 64-bit float keeps a number of this many digits whole.
 const EXACT_DIGITS_MAX: usize = 15;
 
@@ -39,7 +44,8 @@ pub enum NotAnId {
     Formula,
     /// Such as `'0123`, which keeps a spreadsheet from dropping the zero, or `=0123`.
     Marked,
-    /// Such as `"0123"`, which was quoted once too often, or `b'0123'`, as Python prints bytes.
+    /// Such as `"0123"`, which was quoted once too often, or `b'0123'` and `['0123']`, as Python prints
+    /// bytes and lists.
     Quoted,
     /// It has digits such as `０`.
     FullWidth,
@@ -106,7 +112,9 @@ impl NotAnId {
             Self::Total => "this is a row of totals; remove it",
             Self::Formula => "the id is a spreadsheet's formula or error",
             Self::Marked => "the id begins with a spreadsheet's mark; export it without that",
-            Self::Quoted => "the id has quotation marks of its own; export it without them",
+            Self::Quoted => {
+                "the id has quotation marks or brackets of its own; export it without them"
+            }
             Self::FullWidth => "the id has full-width digits; type them as 0 to 9",
             Self::Garbled => "the id has a character that is invisible, or was not decoded",
         }
@@ -183,13 +191,36 @@ fn is_word_for_nobody(value: &str) -> bool {
 /// What stands only around an id is padding, which has rules of its own.
 fn is_garbled(value: &str) -> bool {
     let inner = value.trim_matches(is_padding);
-    inner.contains(|c| is_invisible(c) || c == char::REPLACEMENT_CHARACTER)
+    inner.contains(|c: char| !c.is_ascii_graphic() && (is_invisible(c) || leaves_no_trace(c)))
 }
 
+/// Soft hyphens, joiners, fillers, selectors, tags, and what stands for bytes that were not decoded. These
+/// are no padding, since a stored stay is known by its id without that.
+fn leaves_no_trace(c: char) -> bool {
+    matches!(
+        c,
+        '\u{ad}' | '\u{34f}' | '\u{61c}' | '\u{180e}' | '\u{200c}' | '\u{200d}'
+    ) || matches!(c, '\u{115f}' | '\u{1160}' | '\u{3164}' | '\u{ffa0}')
+        || matches!(c, '\u{fe00}'..='\u{fe0f}' | '\u{e0000}'..='\u{e0fff}')
+        || c == char::REPLACEMENT_CHARACTER
+}
+
+/// Braces alone are no disguise, since some databases write every UUID so. Nor is a check digit in brackets.
 fn is_quoted(value: &str) -> bool {
-    let value = value.strip_prefix("b'").map_or(value, |_| &value[1..]);
-    let is_between = |mark| value.starts_with(mark) && value.ends_with(mark);
-    ['"', '\''].into_iter().any(is_between)
+    let has_marks = |text: &str| {
+        let without_prefix = text.strip_prefix(['b', 'u']).unwrap_or_default();
+        text.starts_with(QUOTATION_MARKS)
+            || (without_prefix.starts_with(QUOTATION_MARKS) && text.ends_with(QUOTATION_MARKS))
+    };
+    let is_in = |(open, close): (char, char)| {
+        let Some((name, inner)) = value.strip_suffix(close).and_then(|it| it.split_once(open))
+        else {
+            return false;
+        };
+        let is_bare = name.is_empty() && open != '{' && !inner.contains([close, ' ']);
+        is_bare || is_quoted(inner) || name.starts_with("np.") || name == "Decimal"
+    };
+    has_marks(value) || [('[', ']'), ('(', ')'), ('{', '}')].into_iter().any(is_in)
 }
 
 fn is_masked(value: &str) -> bool {
@@ -278,6 +309,14 @@ mod tests {
         check(r#"#REF! #NAME? ="0123""#, Some(NotAnId::Formula));
         check("=0123 '0123", Some(NotAnId::Marked));
         check(r#""0123" b'0123'"#, Some(NotAnId::Quoted));
+        check(
+            r#"“0123” ‘0123’ ’0123 „0123“ «0123» `0123` u'0123' ['0123'] ["0123"] [0123] (0123) ('0123',) {'0123'} c("0123") np.int64(123) [['0123']]"#,
+            Some(NotAnId::Quoted),
+        );
+        check(
+            "01\u{ad}23 0123\u{ad} \u{200d}0123 01\u{200c}23 0123\u{fe0f}",
+            Some(NotAnId::Garbled),
+        );
         check("０１２ A１", Some(NotAnId::FullWidth));
         check("01\u{200b}23 M\u{fffd}1", Some(NotAnId::Garbled));
         check("0 000-00-0000 999-99-9999 -1 -99", Some(NotAnId::Filler));
@@ -301,7 +340,8 @@ mod tests {
         check(
             "412345 0012 999 12E45 3e05 p000000 NA-1 NULL7 N Nancy X1234567X XXX123 756.1234.5678.00 \
              12.345.678 123.000 2024.0001 1.2.840.0 010190+123A RSSXXX80A01H501X #4711 患者 🙂 \
-             550e8400-e29b-41d4-a716-446655440000",
+             550e8400-e29b-41d4-a716-446655440000 {550e8400-e29b-41d4-a716-446655440000} A123456(7) \
+             (A)123(4) O'Brien-12 b'12",
             None,
         );
         check(&"x".repeat(128), None);

@@ -16,6 +16,8 @@ const NULL_PARTITION: &str = "__HIVE_DEFAULT_PARTITION__";
 pub(crate) struct Given {
     pub columns: Vec<Column>,
     pub patient: String,
+    /// Whether the patient is only the file's name, which vouches for one stay and no more.
+    pub is_one_stay: bool,
     pub encounter: String,
     pub admitted: Option<Day>,
     pub row: Row,
@@ -26,6 +28,7 @@ impl Given {
         Self {
             columns: Vec::new(),
             patient: String::new(),
+            is_one_stay: false,
             encounter: String::new(),
             admitted: None,
             row: Row::empty(0),

@@ -242,6 +242,12 @@ fn copies_that_programs_keep_are_not_records() {
         (vec![stays.path().join("p1.psv")], 4)
     );
     assert!(read(folder(&[("A123456(7).psv", PSV)])).is_ok());
+    let stays = "encounter_id|ICULOS|SepsisLabel\ne1|1|0\ne1|2|0\ne2|1|0\n";
+    check_refusal(read(folder(&[("icu.psv", stays)])), "row 3 begins a second");
+    assert!(read(folder(&[("p1.psv", &stays.replace("e2|1", "e1|3"))])).is_ok());
+    assert!(read(folder(&[("patient_id=p1/icu.psv", stays)])).is_ok());
+    let named = "patient_id|encounter_id|ICULOS|SepsisLabel\np1|e1|1|0\np1|e2|1|0\n";
+    assert!(read(folder(&[("p1.psv", named)])).is_ok());
     for copy in [
         "p1 (1).psv",
         "p1 - Copy.psv",

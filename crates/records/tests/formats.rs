@@ -304,4 +304,5 @@ fn files_are_checked_as_if_they_were_one_request() {
     };
     assert_eq!(check("q,e,1,70,0\np,e,1,80,0\n"), Ok(4));
     assert_eq!(check("q,e,1,70,0\np,e,1,79,0\n"), Err((true, Some(2))));
+    assert_eq!(check("q,e,1,70,0\np,e  ,1,79,0\n"), Err((true, Some(2))));
 }

@@ -120,6 +120,10 @@ impl Args {
         report_what_is_skipped(&export);
         ensure_whole(&export, self.fhir_partial, self.fhir_replace)?;
         ensure_usable(&export)?;
+        for (stay, line) in std::iter::zip(&export.stays, &export.label_lines) {
+            (stay.require_within_limits())
+                .with_context(|| format!("{}, line {line}", labels.display()))?;
+        }
         let census = tamsin_records::Census::of_whole_stays(&export.stays);
         overview.examine(&[(site.name(), census)], site.columns())?;
         if let (true, Some(line)) = (self.fhir_replace, export.unobserved_lines.first()) {

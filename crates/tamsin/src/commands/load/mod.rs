@@ -48,7 +48,8 @@ const UNFINISHED: &str = "the load is unfinished; it is safe to run again";
 /// site of that name, and the command exits with 4 if a file is left over. A FHIR Patient's
 /// numbers and merges are sent first, as its chart, which erases nobody; with an admin's token,
 /// their systems are declared if they are new. The command exits with 4 if a chart opens a draft,
-/// or if one of its links stays withdrawn. It also does if a stay has come under two patients.
+/// or if one of its links stays withdrawn. It also does if a stay has come under two patients, or if
+/// a correction is left out because it needs --as-of.
 ///
 /// It first shows what it has read: records, septic stays, and what is missing or out of range. It
 /// refuses a large load whose labels or units are grossly implausible.
@@ -214,7 +215,7 @@ pub fn run(args: Args) -> Result<()> {
         .collect::<Result<Vec<_>>>();
     bar.finish_and_clear();
 
-    let (loads, duplicated): (Vec<_>, Vec<_>) = loads.context(UNFINISHED)?.into_iter().unzip();
+    let (loads, remarks): (Vec<_>, Vec<Remarks>) = loads.context(UNFINISHED)?.into_iter().unzip();
     report(loads.into_iter().fold(LoadReply::default(), add), args.json)?;
     ensure!(
         unowned == 0,
@@ -224,9 +225,16 @@ pub fn run(args: Args) -> Result<()> {
         ))
     );
     ensure!(
-        !duplicated.contains(&true),
+        !remarks.iter().any(Remarks::has_duplicates),
         Exit::NeedsAttention(
             "the load has finished, but some stays have come under two patients".into()
+        )
+    );
+    ensure!(
+        !remarks.iter().any(Remarks::needs_as_of),
+        Exit::NeedsAttention(
+            "the load has finished, but some corrections were left out; load them again with --as-of"
+                .into()
         )
     );
     Ok(())
@@ -419,15 +427,14 @@ impl<'a> Upload<'a> {
         Ok(())
     }
 
-    /// Returns the counts, and whether the site has any of the stays under another patient too.
-    fn finish(mut self) -> Result<(LoadReply, bool)> {
+    fn finish(mut self) -> Result<(LoadReply, Remarks)> {
         if !self.last_patient.is_empty() {
             self.send()?;
         }
         for message in self.remarks.messages() {
             self.bar.suspend(|| eprintln!("{message}"));
         }
-        Ok((self.total, self.remarks.has_duplicates()))
+        Ok((self.total, self.remarks))
     }
 }
 

@@ -20,6 +20,8 @@ pub struct Remarks {
     duplicated: Vec<u64>,
     /// The same for each stay that it has refused, because another patient has that encounter.
     under_another_patient: Vec<u64>,
+    /// Whether a correction was left out only because it states no time.
+    needs_as_of: bool,
 }
 
 impl Remarks {
@@ -42,11 +44,16 @@ impl Remarks {
             .extend(refused.iter().map(number));
         self.duplicated
             .extend(reply.stays_duplicated.iter().map(number));
+        self.needs_as_of |= !reply.stays_needing_as_of.is_empty();
         self.records_sent = self.records_read;
     }
 
     pub fn has_duplicates(&self) -> bool {
         !self.duplicated.is_empty() || !self.under_another_patient.is_empty()
+    }
+
+    pub fn needs_as_of(&self) -> bool {
+        self.needs_as_of
     }
 
     /// What to tell the user.
