@@ -2,12 +2,14 @@
 
 import shutil
 import signal
+import sys
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 
 import requests
 from browsing import token_of
-from federation import TAMSIN, Federation, eventually, free_ports
+from federation import ROOT, TAMSIN, Federation, eventually, free_ports
 
 
 def stand_in_for_site_1(net: Federation) -> None:
@@ -56,3 +58,28 @@ def test_a_woken_site_does_not_approve_a_draft_that_its_stand_in_has_cancelled(
     assert eventually(answer) in (404, 409)
     assert net.persist("site-1", "/v1/status")["patients"] == 10
     assert "another process has run as this site" in (net.folder / "site-1.log").read_text()
+
+
+def test_a_site_that_starts_again_leaves_no_zombie(federation: Callable[..., Federation]) -> None:
+    worker = f"{sys.executable} -m tamsin.worker {ROOT}/python/examples/pipeline.py"
+    net = federation(3, "--worker", worker).start()
+    net.load("site-1", [f"P{number}" for number in range(40)])
+    net.settle()
+    # The site then needs a worker after its next start.
+    shutil.rmtree(net.folder / "site-1/data/checkpoints")
+    stand_in_for_site_1(net)
+    workers = children_of(net.processes["site-1"].pid)
+    assert workers
+    net.kill("copy")
+    net.processes["site-1"].send_signal(signal.SIGCONT)
+    eventually(lambda: "another process has run as this site" in (net.folder / "site-1.log").read_text())
+    eventually(lambda: not workers & children_of(net.processes["site-1"].pid))
+
+
+def children_of(parent: int) -> set[str]:
+    found = set()
+    for status in Path("/proc").glob("[0-9]*/status"):
+        with suppress(OSError):
+            if f"\nPPid:\t{parent}\n" in status.read_text():
+                found.add(status.parent.name)
+    return found

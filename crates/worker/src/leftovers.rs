@@ -15,8 +15,8 @@ use std::time::{Duration, Instant};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use rustix::process::{
-    Pid, PidfdFlags, Resource, Rlimit, Signal, geteuid, getpid, getrlimit, pidfd_open,
-    pidfd_send_signal, setrlimit, test_kill_process,
+    Pid, PidfdFlags, Resource, Rlimit, Signal, WaitOptions, geteuid, getpid, getrlimit, pidfd_open,
+    pidfd_send_signal, setrlimit, test_kill_process, wait, waitpid,
 };
 use tamsin_protocol::Digest;
 
@@ -41,7 +41,8 @@ type Limit = (Resource, &'static str);
 type Mark = (Limit, u64);
 
 /// Returns once the site's earlier workers and their scratch folders are gone, and marks this
-/// process in turn. The caller must know that no other process is running this site.
+/// process in turn. The caller must know that no other process is running this site, and must
+/// not have started any program yet.
 ///
 /// The mark depends on both `folder` and `key`: a copy of a site has the same key, and sites in two
 /// containers may have the same folder.
@@ -53,12 +54,26 @@ pub fn end_earlier_workers(folder: &Path, key: &[u8]) -> io::Result<()> {
 
     let is_sites = |number| bears_mark(number, mark);
     sweep((SITE_LIMIT, mark), is_sites, PATIENCE)?;
+    reap_earlier_children()?;
     let limit = Rlimit {
         current: Some(mark),
         maximum: Some(mark),
     };
     if let Err(error) = setrlimit(Resource::Rss, limit) {
         tracing::warn!(%error, "RLIMIT_RSS is lowered, so no restart can end this site's frozen workers");
+    }
+    Ok(())
+}
+
+/// A site that has started itself again is still the parent of its earlier workers, which may take a moment
+/// longer to end than to lose their memory.
+fn reap_earlier_children() -> io::Result<()> {
+    if matches!(wait(WaitOptions::NOHANG), Err(Errno::CHILD)) {
+        return Ok(());
+    }
+    let is_running = |&it: &Pid| matches!(waitpid(Some(it), WaitOptions::NOHANG), Ok(None));
+    for child in processes()?.filter(is_running) {
+        thread::Builder::new().spawn(move || waitpid(Some(child), WaitOptions::empty()))?;
     }
     Ok(())
 }
