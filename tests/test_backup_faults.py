@@ -251,6 +251,20 @@ def test_a_rotten_frame_in_the_log_of_the_trail_hides_no_request(federation, she
     assert cases_in_trail(net.start(SITE)) == cases
 
 
+def test_rot_in_the_last_commit_of_the_trails_log_hides_no_request(federation) -> None:
+    """It looks like a torn write, so the line must come back from the trail's second copy."""
+    net = started(federation)
+    data = net.folder / SITE / "data"
+    with held_for_a_backup(data / "office"):
+        ask(net, "CASE-01")
+        ask(net, "CASE-02")
+        net.kill(SITE)
+    with open(data / f"{TRAIL}-wal", "r+b") as log:
+        log.seek(log.read().index(b"CASE-02"))
+        log.write(b"c")
+    assert cases_in_trail(net.start(SITE)) == {"CASE-01", "CASE-02"}
+
+
 def test_an_earlier_releases_backup_of_records_is_restored_beside_a_later_one(federation, shelf) -> None:
     net = started(federation)
     back_up_as_earlier_releases_did(net, shelf)

@@ -40,23 +40,23 @@ The last pass reran twelve earlier finds, and tried backups, stays and the trail
 | A restarted hub does not vote for 90 s. | It did not show in 79 restarts, of which the slowest took 3.2 s. |
 | etcd 3.5 loses a write. | With 3.5.1, 51 faults and 3,460 erasures lost nothing. Later versions, and a power loss inside etcd, were not tried. |
 | A newcomer says `records_missing`. | It did not show in seven directed cases. We found a cause by reading, and fixed it. |
+| After all records were written off, a restore gives none, and `--keep` deletes the backup that had them. | It repeats, and is what a write-off means. Before the write-off, `--keep` refuses to delete that backup. After it, the restore does read that backup, and the site keeps its rows out of the model and says `records_missing`. The runbook now says to restore before writing off. |
+| A start takes rot in the last commit of the trail's log for a torn write. | It does, and the line comes back from the second copy. A test now shows that. |
+| `MaxAbsScaler(clip=True)` and isotonic calibration differ from their exports. | The scaler's export does not clip, and 3% of rows differed by up to 0.015. `tamsin learner check` refuses it, except before trees, where it changes nothing. In 21 isotonic fits on up to 30,000 rows, moving the trees' output by its last bit moved no risk by over 0.0001. One fit on the check's 64 rows had a step of 0.02, and was refused. |
+| A checkpoint that rots fails audits. | It was real, and is [fixed](../bugs/checkpoint_that_rots_fails_audits_until_a_restart.md). |
+| `tamsin load` exits with 0 when a correction needs `--as-of`. | It was real, and is [fixed](../bugs/load_exits_with_0_when_a_correction_needs_a_time.md). |
+| Tables take ids with curly quotation marks, soft hyphens or brackets. | It was real, and is [fixed](../bugs/table_takes_an_id_in_curly_quotes_or_brackets.md). |
+| A `.psv` file with several encounters becomes one patient. | It was real, and is [fixed](../bugs/psv_file_of_many_encounters_becomes_one_patient.md). |
+| `tamsin join` and `tamsin invite` do not sync. | It was real, and is [fixed](../bugs/join_and_invite_do_not_sync_their_names.md). |
+| A site that starts itself again leaves a zombie. | It was real, and is [fixed](../bugs/site_that_starts_again_leaves_a_zombie.md). |
 
 ## Leads that nobody has followed
 
 - With 110bd8e6, which we took back, the simulator's resumed hubs failed at seed 60: a site had records of a patient who was said to be purged. That commit may only have led to a fault that is still there.
-- After all records were lost and written off, a restore gave none although an older backup in the folder had them, and `--keep` then deleted that backup. This was seen once.
 - A request gets 202 without a second copy of its line if the trail's quota is used up or the mirror is dead.
-- A site's start takes rot in the last commit of its trail's log for a torn write.
-- A checkpoint that rots while a site runs fails its audits until the next start.
 - An approved chart's own erasure gets no addendum when a sibling's draft is approved later, although its certificate names that holder.
-- `MaxAbsScaler(clip=True)` and the isotonic calibration of trees differ from their exports on about 3% of rows. A site's probe may catch them.
-- `tamsin load` exits with 0 when a correction is left out and needs `--as-of`.
-- Tables take ids with curly quotation marks, soft hyphens or brackets, such as `['0123']`.
-- A `.psv` file with several encounters and no `patient_id` becomes one patient.
 - A successor has no limit on age although its predecessor had one, and nothing says so.
-- `tamsin join` does not sync the parent of its new folder, and `tamsin invite` does not sync its file.
 - A site that is frozen between its welcome and its first lease would not notice that another ran in its place.
-- A site that starts itself again leaves its Python worker as a zombie.
 - No unit test of the hub runs the database's merging thread any more.
 - No outside test has tried a hospital with over 1,048,576 patients, Python learners across the upgrade, or backups during a partition.
 

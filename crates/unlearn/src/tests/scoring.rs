@@ -154,9 +154,12 @@ fn no_score_stays_on_the_disk_of_a_hospital_that_has_become_too_small_for_anothe
 
 #[test]
 fn a_hospital_that_has_become_too_small_to_score_states_no_score_of_its_erased_patients() {
-    let mut site = site(2, true, PEOPLE);
-    assert!(score(&site).is_some());
-    site.erase(200..PEOPLE);
-    site.settle();
-    assert_eq!(score(&site), None);
+    for shards in [1, 2] {
+        let mut site = site(shards, true, PEOPLE);
+        assert!(score(&site).is_some());
+        // The judge of retirements goes by what a member has learned, so those who are held out stay.
+        site.erase(learned(&site).into_iter().take(400));
+        site.settle();
+        assert_eq!(score(&site), None);
+    }
 }
