@@ -1,6 +1,6 @@
-"""How long a lost ledger stops predictions and requests: `TAMSIN=target/release/tamsin lost_ledger.py SITES ERASURES`.
+"""How long a lost ledger stops predictions and requests: `TAMSIN=target/release/tamsin lost_ledger.py SITES ERASURES [OTHERS]`.
 
-It starts one hub and the sites on this machine, erases that many held patients, and empties the hub.
+It starts one hub and the sites on this machine, erases that many held patients beside OTHERS who stay, and empties the hub.
 Afterwards every list must be complete at the time that its client was told."""
 
 import os
@@ -31,11 +31,12 @@ def processor_s(pid: int) -> float:
 
 
 def check() -> str:
-    sites, erasures = map(int, sys.argv[1:])
+    sites, erasures, others = map(int, [*sys.argv[1:], "0"][:3])
     c, patients = Cluster(sites, 1), numbered("p", erasures)
+    everyone = patients + numbered("other", others)
     load_bystanders(c, "site-1")
     with ThreadPoolExecutor(8) as pool:
-        list(pool.map(lambda at: load_patients(c, c.sites[at], patients[at::sites]), range(sites)))
+        list(pool.map(lambda at: load_patients(c, c.sites[at], everyone[at::sites]), range(sites)))
     c.settle()
     path = "/v1/erasure-lists"
     told = [prepare(c, "site-1", f"{path}?wait=complete", {"patient_ids": ids}) for ids in batches(patients)]

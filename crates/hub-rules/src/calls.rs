@@ -91,6 +91,17 @@ impl EntryBuilder<'_> {
             Call::Confirm(seals) | Call::RestoreSeals(seals) if seals.is_empty() => {
                 self.require_quota(quotas, site)
             }
+            Call::RestoreSeals(seals) if self.state.lacks_seals(site) => self.charge(
+                quotas,
+                site,
+                Event::Confirm { site, seals },
+                Purpose::Recovery,
+            ),
+            Call::NoteSealsDue(stands) if stands == self.state.lacks_seals(site) => Ok(()),
+            Call::NoteSealsDue(stands) => {
+                let event = Event::SealsDue { site, stands };
+                self.charge(quotas, site, event, Purpose::Recovery)
+            }
             Call::Confirm(seals) | Call::RestoreSeals(seals) => self.charge(
                 quotas,
                 site,
@@ -217,6 +228,7 @@ impl EntryBuilder<'_> {
                 | Call::RestoreLists(_)
                 | Call::RestoreRoster { .. }
                 | Call::RestoreSeals(_)
+                | Call::NoteSealsDue(true)
                 | Call::NoteUnwritten(_)
                 | Call::Vouch { .. }
                 | Call::Excuse(_)
@@ -350,15 +362,19 @@ impl EntryBuilder<'_> {
         self.charge(quotas, site, event, Purpose::Confirmation)
     }
 
-    /// A site's deposits form one chain, with at most one in an entry.
+    /// A site's deposits form one chain, with at most one in an entry. It sends the last one again if a leader
+    /// has written that and not answered.
     fn deposit(&mut self, quotas: &mut Quotas, site: SiteId, deposit: Deposit) -> Outcome {
         if deposit.piece.len() > Deposit::BYTES_MAX {
             return Err(Reply::Forbidden("the deposit is too large".into()));
         }
         let is_rival =
             |event: &Event| matches!(event, Event::Deposit { site: by, .. } if *by == site);
-        let deposited = self.state.member(site).map(|member| member.deposited);
-        if deposited != Some(deposit.after) || self.events.iter().any(is_rival) {
+        let has_rival = self.events.iter().any(is_rival);
+        let member = self.state.member(site).expect("only sites have sessions");
+        if !has_rival && member.last_deposit == Some(deposit.name()) {
+            return Ok(());
+        } else if has_rival || member.deposited != deposit.after {
             let reason = "the deposit does not follow this site's last";
             return Err(Reply::Unavailable(reason.into()));
         }

@@ -140,21 +140,32 @@ impl Laggards {
 
     /// Notes who owes a signature. A version that is slow to reach everybody is no site's fault, so a
     /// signature is owed only once half of those with leases have given it, or the fence has passed.
-    pub(super) fn review(&mut self, state: &State, now: Millis) {
+    /// Nor is it a site's fault that the ledger is halted, or that it has no lease and `awaits_welcome`.
+    pub(super) fn review(
+        &mut self,
+        state: &State,
+        now: Millis,
+        awaits_welcome: impl Fn(SiteId) -> bool,
+    ) {
+        if state.is_halted() {
+            self.listening_since = now;
+        }
         if now < self.next_review_at {
             return;
         }
         self.next_review_at = now + REVIEW_EVERY_MS;
-        let leased = self.records.iter().filter(|&(&site, record)| {
-            let run = record.run;
-            state.incarnations().contains(&Incarnation { site, run })
-        });
+        let is_leased = |site, run| state.incarnations().contains(&Incarnation { site, run });
+        let leased = (self.records.iter()).filter(|&(&site, record)| is_leased(site, record.run));
         let mut signed = Vec::from_iter(leased.map(|(_, record)| record.signed));
         signed.sort_unstable();
         let signed_by_half = signed.get(signed.len() / 2).copied().unwrap_or(0);
         let due = signed_by_half.max(state.fenced_watermark());
-        for record in self.records.values_mut().filter(|it| it.signed < due) {
-            record.owes_since.get_or_insert(now);
+        for (&site, record) in self.records.iter_mut().filter(|(_, it)| it.signed < due) {
+            if state.is_halted() || (awaits_welcome(site) && !is_leased(site, record.run)) {
+                (record.owes_since, record.heard_owing_ms) = (None, 0);
+            } else {
+                record.owes_since.get_or_insert(now);
+            }
         }
     }
 

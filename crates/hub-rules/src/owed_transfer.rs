@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tamsin_protocol::{Listing, Pseudonym, SiteId, StaysDigest, bucket_of, fingerprint};
 use tamsin_state::{OwedListing, State};
+use tamsin_tables::map_in_parts;
 
 /// A part lists this many erasures.
 const PART_ERASURES: usize = 10_000;
@@ -59,7 +60,7 @@ impl OwedTransfer {
         unsure: &BTreeSet<Pseudonym>,
     ) -> Option<Vec<Listing>> {
         let next = self.unsent(state).nth(PART_ERASURES)?;
-        let part = Vec::from_iter(self.rest(state).take(PART_ERASURES));
+        let part = self.listings(state, PART_ERASURES);
         (self.next, self.sent) = (next, self.sent + part.len());
         for &erasure in &part {
             let OwedListing { listing, counted } = erasure;
@@ -79,9 +80,16 @@ impl OwedTransfer {
     }
 
     /// What no part has listed, oldest first.
-    pub(super) fn rest(&self, state: &State) -> impl Iterator<Item = OwedListing> {
-        let listing = |index| state.erasures().owed_listing(self.site, index);
-        self.unsent(state).map(listing)
+    pub(super) fn rest(&self, state: &State) -> Vec<OwedListing> {
+        self.listings(state, usize::MAX)
+    }
+
+    /// The first `count` of those. After a recovery each takes a read of the disk, so they are made side by side.
+    fn listings(&self, state: &State, count: usize) -> Vec<OwedListing> {
+        let indexes = Vec::from_iter(self.unsent(state).take(count));
+        map_in_parts(&indexes, |&index| {
+            state.erasures().owed_listing(self.site, index)
+        })
     }
 
     /// The digests of all the stays that the site owes, oldest first.

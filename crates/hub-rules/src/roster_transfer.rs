@@ -142,7 +142,7 @@ impl RosterTransfer {
     fn compare(&self, state: &State) -> Difference {
         let (site, count) = (self.site, self.copy.0.len());
         let roster = &state.member(site).expect("only sites have sessions").roster;
-        let owed = Vec::from_iter(self.owed.rest(state));
+        let owed = self.owed.rest(state);
         let mut digests = state.erasures().roster_digests(site).joined(count);
         let mut named = Vec::from_iter(owed.iter().map(|erasure| erasure.listing));
         let mut unsure = self.unsure.clone();

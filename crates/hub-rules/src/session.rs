@@ -109,6 +109,11 @@ impl Session {
         self.told > 0
     }
 
+    /// Whether the next step towards its welcome is the leader's.
+    pub(super) fn awaits_leader(&self) -> bool {
+        self.hello.is_some() && !self.roster.is_part_under_way
+    }
+
     /// Whether the site owes all that it attests, and attests it for the first time.
     pub(super) fn may_attest(&mut self, state: &State, attestation: &Attestation) -> bool {
         let (site, purges) = (self.incarnation.site, &attestation.purges);

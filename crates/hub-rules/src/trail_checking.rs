@@ -11,7 +11,7 @@ use tamsin_protocol::{
     Author, ErasureRequest, Event, Evidence, LinkState, ListMark, Origin, PairRemark, PatientLink,
     Pseudonym, Relation, Remark, Reply, SiteId,
 };
-use tamsin_state::ends;
+use tamsin_state::{ErasureKey, ends};
 
 use super::entry_builder::{EntryBuilder, Outcome, over_quota};
 use super::limited_linking::Sender;
@@ -86,7 +86,10 @@ impl EntryBuilder<'_> {
         }
         match deed {
             Deed::Erasure { pseudonym, .. } => {
-                !self.is_erased(pseudonym) && self.state.held_back(&[pseudonym]).is_empty()
+                // A recovery asks this of millions, and the place of an erasure has been read ahead.
+                pseudonym.index_in(self.state.erasures()).is_none()
+                    && !self.is_erased(pseudonym)
+                    && self.state.held_back(&[pseudonym]).is_empty()
             }
             Deed::Withdrawal {
                 ends: named,

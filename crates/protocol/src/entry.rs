@@ -382,6 +382,9 @@ pub enum Event {
     /// The keepers are to get the era's accounts of this many more open erasures, and later eras begin with a batch
     /// of that size. This is of the fourth vocabulary.
     Restate(usize),
+    /// Whether `site` has put off giving back some of what it had confirmed in lost entries. Meanwhile the ledger
+    /// cannot tell it what its disk lacks. This is of the fourth vocabulary.
+    SealsDue { site: SiteId, stands: bool },
 }
 
 /// The terms on which a federation starts.

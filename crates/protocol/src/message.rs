@@ -115,6 +115,8 @@ pub enum ToHub {
     /// To a hub that does not lead. Should it come to lead, these are the [`Self::Keys`] of this link's session,
     /// until others follow. Otherwise all sites would send theirs just when the new leader is busiest.
     SpareKeys(Arc<Keyring>),
+    /// The site has [seals that are due](Welcome::lacks_seals), and waits for [`ToSite::WantsSeals`].
+    HasSeals,
 }
 
 impl ToHub {
@@ -149,7 +151,7 @@ impl ToHub {
             Self::Unexplained(_) | Self::ExpectsStays(_) | Self::MemberReport(_) => true,
             Self::Trail(_) | Self::GiveUp(_) | Self::RoomForPages(..) => true,
             Self::Shelve { .. } | Self::Collect(_) | Self::Missed { .. } => true,
-            Self::Unpaused | Self::SpareKeys(_) => true,
+            Self::Unpaused | Self::SpareKeys(_) | Self::HasSeals => true,
             Self::Holds(_) | Self::Received(_) | Self::Fetch(_) | Self::Pieces(_) => true,
             Self::Ping | Self::Ask { .. } | Self::Renew { .. } | Self::Keys(_) | Self::Call(..) => {
                 true
@@ -303,6 +305,8 @@ pub enum Call {
     CheckTrail(Vec<TrailLine>),
     /// In a recovery: the site may have enrolled these patients in lost entries, and has stored nothing of them.
     NoteUnwritten(Vec<Pseudonym>),
+    /// Has the ledger remember whether it [lacks seals](Welcome::lacks_seals) of this site.
+    NoteSealsDue(bool),
 }
 
 impl Call {
@@ -354,6 +358,7 @@ impl Call {
             | Self::Endorse(_)
             | Self::Excuse(_)
             | Self::NoteUnsearched
+            | Self::NoteSealsDue(_)
             | Self::NoteUnknownLoss(_) => 0,
         }
     }
@@ -536,6 +541,8 @@ pub enum ToSite {
         log_index: LogIndex,
         holders: Arc<[SiteId]>,
     },
+    /// Answers [`ToHub::HasSeals`]: the leader has time for one [`Call::RestoreSeals`] with so many.
+    WantsSeals(usize),
 }
 
 impl ToSite {
@@ -567,7 +574,12 @@ pub struct Welcome {
     pub lacks_added: bool,
     /// Whether the ledger has the site's word that it has its whole roster.
     pub vouched: bool,
-    /// Whether it lacks that word only because it has not heard the site since a cold start.
+    /// Whether the site has put off giving back seals in a recovery, and has not given the last of them since.
+    /// A patient who is listed without one may then have had confirmed records.
+    pub lacks_seals: bool,
+    /// If the ledger is halted, a site that has more seals than this to give back puts them off.
+    pub seals_in_halt_max: usize,
+    /// Whether it lacks the site's word only because it has not heard the site since a cold start.
     pub unheard: bool,
     /// Who belongs, and what to train, unless the hello showed just that.
     pub configuration: Option<Arc<SignedConfiguration>>,

@@ -11,8 +11,18 @@ pub struct RecoveryProgress {
     pub erasures: u64,
     /// For how many of them it has yet to find the holders.
     pub unassigned: u64,
-    /// How many hospitals have yet to vouch.
-    pub awaited: u64,
+    /// How many patients its rosters have.
+    pub patients: u64,
+    /// How many of the sites' calls this leader has carried out. It grows even while the other counts stand still.
+    pub calls: u64,
+    /// How many of the sites that have yet to vouch have given this leader nothing.
+    pub unbegun: u64,
+    /// How many of them are giving back erasures.
+    pub giving_erasures: u64,
+    /// How many are giving back their rosters.
+    pub giving_rosters: u64,
+    /// How many are checking their audit trails against the ledger.
+    pub checking: u64,
 }
 
 impl fmt::Display for RecoveryProgress {
@@ -20,16 +30,26 @@ impl fmt::Display for RecoveryProgress {
         let Self {
             erasures,
             unassigned,
-            awaited,
+            patients,
+            calls,
+            ..
         } = *self;
-        match awaited {
-            0 => write!(
+        let stages = [
+            (self.unbegun, "not begun"),
+            (self.giving_erasures, "giving back erasures"),
+            (self.giving_rosters, "giving back rosters"),
+            (self.checking, "checking audit trails"),
+        ];
+        let stages = stages.iter().filter(|(count, _)| *count > 0);
+        let stages = Vec::from_iter(stages.map(|(count, stage)| format!("{count} {stage}")));
+        match stages.join(", ").as_str() {
+            "" => write!(
                 f,
                 "every site has vouched, and {unassigned} of {erasures} erasures have yet to be given to their holders"
             ),
-            _ => write!(
+            stages => write!(
                 f,
-                "it has {erasures} erasures so far, and {awaited} of the sites have yet to vouch"
+                "it has {erasures} erasures and {patients} patients after {calls} calls (sites that have yet to vouch: {stages})"
             ),
         }
     }

@@ -5,7 +5,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{LogIndex, Pseudonym, SiteId, Tag};
+use crate::{Digest, LogIndex, Pseudonym, SiteId, Tag};
 
 /// How far an audit trail has come. A trail with fewer events up to `last_id` has lost some.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -104,6 +104,14 @@ impl Deposit {
 
     /// Begins each piece of a batch that has no request to erase. Hubs see the requests anyway.
     pub(crate) const WITHOUT_REQUESTS: [u8; 8] = *b"routine\0";
+
+    /// Tells it from every other deposit of its site. A piece begins with a keyed hash of its content, so the
+    /// rest need not be read.
+    pub fn name(&self) -> Digest {
+        let start = &self.piece[..self.piece.len().min(size_of::<Digest>())];
+        let all = (self.after, self.prefix, self.piece.len(), start);
+        Digest::of("tamsin deposit name 1", &[&crate::encode(&all)])
+    }
 
     /// Whether its events may count against somebody's limit.
     pub fn may_have_requests(&self) -> bool {

@@ -30,6 +30,8 @@ pub(super) struct Holdings {
     /// that is attested there or on its way.
     owed: BTreeMap<Pseudonym, Option<Claim>>,
     confirmed: BTreeMap<Pseudonym, Holding>,
+    /// Those of them of whom the ledger has no seal, and has been sent none.
+    unsealed: BTreeSet<Pseudonym>,
     /// Patients of whom the disk may have less than was confirmed. Only the disk can clear one,
     /// because news of loads and of damage arrives in any order.
     doubted: BTreeSet<Pseudonym>,
@@ -44,7 +46,8 @@ pub(super) struct CatchUp {
     pub(super) to_erase: Vec<Pseudonym>,
     /// Patients long gone, of whom the disk need keep no note.
     pub(super) attested: Set<Pseudonym>,
-    /// Loads that reached the disk but not the ledger, and those that only the site remembers.
+    /// Loads that reached the disk but not the ledger, and those that only the site remembers. The
+    /// [unsealed](Holdings::unsealed) patients are not among them yet.
     pub(super) unconfirmed: Vec<(Pseudonym, Seal)>,
     /// Patients whose holdings do not tell whether the disk has what was confirmed, or in which
     /// frame. Their rows must be read.
@@ -64,6 +67,7 @@ impl Holdings {
             memory,
             Standing::Diverged,
         );
+        this.unsealed.clear();
         this
     }
 
@@ -93,6 +97,7 @@ impl Holdings {
             erased: gone.clone(),
             owed,
             confirmed,
+            unsealed: BTreeSet::new(),
             doubted,
             forfeited,
         }
@@ -163,7 +168,10 @@ impl Holdings {
             let Some(expected) = confirmations.expected(ledger, &frames) else {
                 continue;
             };
-            if expected != in_ledger.unwrap_or_default() {
+            let is_news = expected != in_ledger.unwrap_or_default();
+            if is_news && listed.is_none() {
+                self.unsealed.insert(pseudonym);
+            } else if is_news {
                 let seal = expected.seal(&secret);
                 catch_up.unconfirmed.push((pseudonym, seal));
                 if self.held.contains(&pseudonym) {
@@ -190,6 +198,11 @@ impl Holdings {
         !self.held.contains(&pseudonym) && !self.erased.contains(&pseudonym)
     }
 
+    /// Whether `pseudonym` is on the roster, and is not erased.
+    pub(super) fn is_held(&self, pseudonym: Pseudonym) -> bool {
+        self.held.contains(&pseudonym)
+    }
+
     pub(super) fn is_erased(&self, pseudonym: Pseudonym) -> bool {
         !self.held.contains(&pseudonym) && self.erased.contains(&pseudonym)
     }
@@ -201,9 +214,35 @@ impl Holdings {
             let is_listed = self.erased.contains(&pseudonym) && self.roster.contains(&pseudonym.0);
             return is_listed.then_some((pseudonym, RosterStatus::Attested));
         }
-        let confirmed = self.confirmed.get(&pseudonym);
-        let seal = confirmed.map(|holding| holding.seal(&self.secret));
+        let is_sealed = !self.unsealed.contains(&pseudonym);
+        let seal = is_sealed.then(|| self.seal(pseudonym)).flatten();
         Some((pseudonym, RosterStatus::Held(seal)))
+    }
+
+    fn seal(&self, pseudonym: Pseudonym) -> Option<Seal> {
+        Some(self.confirmed.get(&pseudonym)?.seal(&self.secret))
+    }
+
+    /// The patients who have confirmed records, although the ledger has no seal of them. They are in order.
+    pub(super) fn unsealed(&self) -> impl ExactSizeIterator<Item = Pseudonym> {
+        self.unsealed.iter().copied()
+    }
+
+    /// The present seals of those of `patients` who are not erased. They count as sent from now on.
+    pub(super) fn take_seals(&mut self, patients: &[Pseudonym]) -> Vec<(Pseudonym, Seal)> {
+        let seals = Vec::from_iter(patients.iter().filter_map(|&id| Some((id, self.seal(id)?))));
+        for &(id, seal) in &seals {
+            if self.unsealed.remove(&id) && self.held.contains(&id) {
+                self.toggle(Some((id, RosterStatus::Held(None))));
+                self.toggle(Some((id, RosterStatus::Held(Some(seal)))));
+            }
+        }
+        seals
+    }
+
+    /// The same for all the unsealed patients.
+    pub(super) fn take_all_seals(&mut self) -> Vec<(Pseudonym, Seal)> {
+        self.take_seals(&Vec::from_iter(self.unsealed()))
     }
 
     /// In order.
@@ -252,6 +291,7 @@ impl Holdings {
         self.erased.remove(&pseudonym);
         self.owed.remove(&pseudonym);
         self.confirmed.remove(&pseudonym);
+        self.unsealed.remove(&pseudonym);
         self.doubted.remove(&pseudonym);
     }
 
@@ -271,10 +311,6 @@ impl Holdings {
     /// What was last confirmed of each patient who is not erased, in order.
     pub(super) fn all_confirmed(&self) -> impl Iterator<Item = (&Pseudonym, &Holding)> {
         self.confirmed.iter()
-    }
-
-    pub(super) fn roster(&self) -> &Roster {
-        &self.roster
     }
 
     pub(super) fn root(&self) -> Hash {
@@ -300,7 +336,7 @@ impl Holdings {
 
     /// Whether `pseudonym` is on the roster, and is neither erased nor confirmed.
     pub(super) fn is_only_enrolled(&self, pseudonym: Pseudonym) -> bool {
-        self.expected(pseudonym) == Some((pseudonym, RosterStatus::Held(None)))
+        self.held.contains(&pseudonym) && !self.confirmed.contains_key(&pseudonym)
     }
 
     pub(super) fn root_without(&self, pseudonyms: &[Pseudonym]) -> Hash {
@@ -328,6 +364,7 @@ impl Holdings {
             }
             self.erased.extend([pseudonym]);
             self.confirmed.remove(&pseudonym);
+            self.unsealed.remove(&pseudonym);
         }
     }
 
@@ -368,6 +405,7 @@ impl Holdings {
             if holding.supersedes(&confirmed) {
                 self.change(pseudonym, |this| {
                     this.confirmed.insert(pseudonym, holding.clone());
+                    this.unsealed.remove(&pseudonym);
                 });
                 seals.push((pseudonym, holding.seal(&self.secret)));
             }

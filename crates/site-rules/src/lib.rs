@@ -775,6 +775,13 @@ impl Core {
         (holdings.is_of_whole_ledger, self.losses_saved) = (false, false);
         self.save_losses(disk);
         let diverged = !history.is_consistent();
+        let are_too_many = self.holdings.unsealed().len() > welcome.seals_in_halt_max;
+        let puts_off_seals =
+            !self.is_removed() && (welcome.lacks_seals || (welcome.halted && are_too_many));
+        let unsealed = match puts_off_seals {
+            true => Vec::new(),
+            false => self.holdings.take_all_seals(),
+        };
         let must_restore = match self.is_removed() {
             true => diverged && history.is_consented_to(self),
             false => diverged || welcome.halted || !strays.is_empty(),
@@ -787,8 +794,9 @@ impl Core {
             };
             let gives_back = !welcome.vouched;
             let (mut seals, may_confirm) = (catch_up.unconfirmed, !self.is_removed() || gives_back);
+            seals.extend(unsealed);
             seals.retain(|(pseudonym, _)| may_confirm && !self.erased_strays.contains(pseudonym));
-            let recovery = Recovery::open(self, history, &welcome, strays, seals);
+            let recovery = Recovery::open(self, history, &welcome, strays, seals, puts_off_seals);
             Link::Recovering(Box::new(recovery))
         } else {
             (self.recovery, self.has_unnoted_records) = (None, Some(false));
@@ -805,7 +813,8 @@ impl Core {
             self.save_losses(disk);
             catch_up.to_erase.extend(strays);
             self.holdings.refuse(&erased);
-            (catch_up.unconfirmed).retain(|(pseudonym, _)| listed.contains(pseudonym));
+            catch_up.unconfirmed.extend(unsealed);
+            (catch_up.unconfirmed).retain(|&(pseudonym, _)| self.holdings.is_held(pseudonym));
             self.save_confirmed(listed.iter().chain(&erased).copied());
             catch_up.to_erase.extend(erased);
             Link::Open(Box::new(Session::open(

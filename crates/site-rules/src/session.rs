@@ -15,7 +15,7 @@ use super::collecting::{Collected, Collecting};
 use super::core::Core;
 use super::holdings::CatchUp;
 use super::interface::{Disk, Output, Recalled, Trouble, Verdict};
-use super::recovery::{Fetching, History, Restoring};
+use super::recovery::{DueSeals, Fetching, History, Restoring};
 use super::reports::StatedLoss;
 use super::reprieves::Reprieves;
 use super::shelving::Shelving;
@@ -48,6 +48,7 @@ pub(super) struct Session {
     halted: bool,
     restoring: Option<Restoring>,
     fetching: Fetching,
+    due_seals: DueSeals,
     /// Why the hub withholds its lease, if it has said so. Requests are sent all the same.
     pub(super) lease_trouble: Option<Trouble>,
     /// Set once the hub has refused holdings that this session counts as confirmed, which only a
@@ -95,6 +96,7 @@ impl Session {
     ) -> Self {
         let Welcome {
             halted,
+            lacks_seals,
             last_erasure,
             set_aside,
             reprieves,
@@ -110,6 +112,7 @@ impl Session {
             halted,
             restoring: None,
             fetching: Fetching::default(),
+            due_seals: DueSeals::default(),
             lease_trouble: None,
             ends_at: None,
             enrolment: None,
@@ -151,6 +154,9 @@ impl Session {
             session.restoring = is_diverged.then(|| Restoring::begin(core, true));
         } else {
             session.confirm(core, &catch_up.unconfirmed);
+            if lacks_seals {
+                session.due_seals = DueSeals::begin(core);
+            }
         }
         let to_compare = core.holdings.enrolled(&catch_up.to_compare);
         if !to_compare.is_empty() {
@@ -313,6 +319,10 @@ impl Session {
             {
                 restoring.go_on(core);
             }
+            ToSite::WantsSeals(count) => self.due_seals.give(core, count),
+            ToSite::Reply(id, reply) if self.due_seals.awaits(id) => {
+                self.due_seals.replied(now, &reply)
+            }
             ToSite::Reply(id, reply) => self.replied(core, now, id, reply),
             ToSite::Greeting
             | ToSite::Covers(_)
@@ -376,6 +386,7 @@ impl Session {
             self.send_enrolment(core, now);
             self.send_requests(core, now);
         }
+        self.due_seals.advance(core, now);
         self.look_for_losses(core, disk);
         let count = || core.holdings.percent_lost(disk);
         if self.losses.follow(now, core.records_missing, count) && self.latest.is_some() {
@@ -510,7 +521,7 @@ impl Session {
     fn leave(&mut self, core: &mut Core) {
         core.withdraw();
         (self.removed, self.collecting) = (true, Collecting::default());
-        self.shelving = Shelving::default();
+        (self.shelving, self.due_seals) = Default::default();
         core.trouble = Some(match self.history.is_consistent() {
             true => Trouble::Removed,
             false => Trouble::RemovedAndDiverged,
@@ -692,5 +703,6 @@ impl Session {
         self.latest.is_some_and(is_included)
             && core.holdings.owes_nothing()
             && core.comparisons == 0
+            && self.due_seals.is_over()
     }
 }

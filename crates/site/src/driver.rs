@@ -264,6 +264,7 @@ impl Driver {
     fn log_new_trouble(&mut self) {
         let trouble = self.rules.trouble();
         if self.logged_trouble != trouble {
+            self.serving.trouble.store(trouble.clone().map(Arc::new));
             self.logged_trouble = trouble;
             if let Some(trouble) = &self.logged_trouble {
                 tracing::error!("{trouble}");

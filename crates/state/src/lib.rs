@@ -261,9 +261,7 @@ impl State {
             Event::Remarks(remarks) => self.reorder(log_index, remarks),
             Event::WereComplete(completions) => {
                 self.note_given_back(completions.iter().map(|each| each.pseudonym));
-                for &completion in completions {
-                    self.restore_completion(completion);
-                }
+                self.restore_completions(completions);
             }
             Event::CompletionDetails(details) => {
                 for &detail in details {
@@ -330,6 +328,7 @@ impl State {
                 let prefix = deposit.prefix;
                 let member = self.federation.member_mut(*site);
                 member.deposited = Deposited { log_index, prefix };
+                member.last_deposit = Some(deposit.name());
                 member
                     .deposits
                     .push((log_index, deposit.may_have_requests()));
@@ -341,6 +340,9 @@ impl State {
             Event::Surveyed { unheard } => self.end_survey(log_index, unheard),
             Event::UnknownLoss { site, stands } => {
                 self.note_unknown_loss(log_index, *site, *stands)
+            }
+            Event::SealsDue { site, stands } => {
+                self.federation.member_mut(*site).has_seals_due = *stands
             }
             Event::Absent(sites) => self.note_absent(sites),
             Event::Keepers(keepers) => self.name_keepers(log_index, keepers),

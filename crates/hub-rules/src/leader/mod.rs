@@ -38,8 +38,8 @@ use super::listing::Listing;
 use super::output::{LinkId, Output};
 use super::quota::{Quotas, Welcomes};
 use super::recovery::{
-    Confirmations, Consent, Keeping, LeftOut, Naming, Report, ReturningRosters, RollbackEvidence,
-    Survey,
+    Confirmations, Consent, DueSeals, Keeping, LeftOut, Naming, Report, ReturningRosters,
+    RollbackEvidence, Survey,
 };
 use super::roster_snapshot::RosterSnapshots;
 use super::session::{Preamble, Session};
@@ -75,6 +75,7 @@ pub(super) struct LeaderState {
     consent: Consent,
     left_out: LeftOut,
     returning_rosters: ReturningRosters,
+    due_seals: DueSeals,
     quotas: Quotas,
     receipt_key: ReceiptKey,
     welcomes: Welcomes,
@@ -139,6 +140,7 @@ impl LeaderState {
             consent: Consent::default(),
             left_out: LeftOut::default(),
             returning_rosters: ReturningRosters::default(),
+            due_seals: DueSeals::default(),
             quotas: Quotas::new(settings.allowance),
             receipt_key: settings.receipt_key,
             welcomes: Welcomes::default(),
@@ -237,6 +239,7 @@ impl LeaderState {
         if let Some(site) = self.sites.remove(&link) {
             self.sessions.remove(&site);
             self.keeping.end_session(site);
+            self.due_seals.end_session(site);
         }
     }
 
@@ -262,7 +265,13 @@ impl LeaderState {
         if !self.is_trusted(state) {
             self.keeping.continuity.note_doubt(now);
         }
-        self.laggards.review(state, now);
+        let awaits_welcome = |site| self.sessions.get(&site).is_some_and(Session::awaits_leader);
+        self.laggards.review(state, now, awaits_welcome);
+        let has_other_work = || {
+            let is_waiting = |it: &Session| !it.is_welcomed() || it.calls.has_erasure();
+            self.slots.round.is_some() || self.sessions.values().any(is_waiting)
+        };
+        outputs.extend(self.due_seals.ask(state, now, self.budget, has_other_work));
         self.serve_keepers(state, outputs, now);
         self.fan_out.end_overdue_turns(now);
         self.begin_round(state, outputs, now);
@@ -293,7 +302,7 @@ impl LeaderState {
         self.keeping.advance(state);
         outputs.extend(self.confirmations.release(state, &self.keeping, now));
         self.release_counts(state, outputs, now);
-        if let Some(progress) = self.keeping.progress.take_report(state, now) {
+        if let Some(progress) = self.left_out.progress.take_report(state, now) {
             let welcomed = self.sessions.values().filter(|it| it.is_welcomed());
             outputs.extend(welcomed.map(|it| Output::Send(it.link, ToSite::Recovering(progress))));
         }

@@ -162,6 +162,10 @@ impl LeaderState {
                 }
                 true
             }
+            ToHub::HasSeals => {
+                self.due_seals.note_ready(site, session.link);
+                true
+            }
             ToHub::RoomForPages(pages, known) => {
                 self.keeping.note_room(site, pages, known);
                 true

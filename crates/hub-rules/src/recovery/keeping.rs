@@ -17,7 +17,6 @@ use tamsin_state::{Guard, KEEPERS_MAX, State, is_quorum, lease_witnesses, quorum
 use super::continuity::Continuity;
 use super::flight::Flight;
 use super::pages::{Load, Pages};
-use super::progress::Progress;
 use super::spares::{self, PROMPT_MS, SPARE_WAIT_MS};
 use crate::settings::GRACE_MS;
 
@@ -103,7 +102,6 @@ pub(crate) struct Keeping {
     savers: BTreeMap<SiteId, Saver>,
     pages: Pages,
     pub(crate) continuity: Continuity,
-    pub(crate) progress: Progress,
     /// How far a quorum of keepers has saved the history.
     pub(super) kept: Mark,
     /// The same for replies about erasures that [need no later batch](State::needs_no_later_batch) of the era.
@@ -132,7 +130,6 @@ impl Keeping {
             savers: BTreeMap::new(),
             pages: Pages::new(key, state.reach()),
             continuity: Continuity::new(state, now),
-            progress: Progress::default(),
             kept: Mark { size, reach },
             kept_of_newest: Mark { size, reach },
             has_inherited: false,

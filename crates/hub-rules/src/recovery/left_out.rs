@@ -11,20 +11,25 @@ use tamsin_protocol::governance::Change;
 use tamsin_protocol::{Call, ConfigChange, SiteId};
 use tamsin_state::{KEEPERS_MAX, State};
 
+use super::progress::Progress;
+
 /// What a leader has heard in the present halt.
 #[derive(Default)]
 pub(crate) struct LeftOut {
     /// The hospitals that have no further copies to give back, though they may not have vouched.
     have_given_back: BTreeSet<SiteId>,
+    pub(crate) progress: Progress,
 }
 
 impl LeftOut {
     /// A site gives back its copies before it makes any of these calls, which a quota may refuse.
     pub(crate) fn hear_call(&mut self, site: SiteId, call: &Call) {
+        self.progress.hear_call(site, call);
         if matches!(
             call,
             Call::RestoreRoster { .. }
                 | Call::RestoreSeals(_)
+                | Call::NoteSealsDue(_)
                 | Call::Endorse(_)
                 | Call::CheckTrail(_)
                 | Call::Vouch { .. }

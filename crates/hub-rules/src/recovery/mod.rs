@@ -19,6 +19,7 @@
 mod confirming;
 mod consent;
 mod continuity;
+mod due_seals;
 mod earlier_persons;
 mod evidence;
 mod flight;
@@ -35,6 +36,7 @@ mod survey;
 
 pub(super) use confirming::{Confirmations, Report};
 pub(super) use consent::Consent;
+pub(super) use due_seals::DueSeals;
 pub(super) use earlier_persons::parts_completed_first;
 pub(super) use evidence::RollbackEvidence;
 pub(super) use held_back::{HeldBack, may_follow_links};

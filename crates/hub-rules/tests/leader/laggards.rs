@@ -227,3 +227,19 @@ fn a_signature_counts_after_its_site_has_lapsed_and_joined_again() {
     script.pass(200, &ALL);
     assert!(is_fenced(&script));
 }
+
+#[test]
+fn no_site_lags_while_the_ledger_is_halted() {
+    let (lost, mut script) = (federation(), Script::started(3, &[], true));
+    for _ in 0..2 {
+        ALL.iter().for_each(|&site| script.show(lost.memory(site)));
+        script.pass(1_000, &[]);
+    }
+    assert!(script.hub.state().is_halted());
+    // It reads its disk, or waits behind its own long call, while the others are heard.
+    for _ in 0..5 {
+        script.pass(3_000, &SOUND);
+        script.say(LAGGARD, ToHub::Ping);
+        assert_eq!(lagging(&script), [0; 0]);
+    }
+}

@@ -75,6 +75,8 @@ fn welcome(script: &Script, shown: Configuration) -> Welcome {
         halted: false,
         lacks_added: false,
         vouched: true,
+        lacks_seals: false,
+        seals_in_halt_max: 0,
         unheard: false,
         configuration: Some(signed(shown)),
         last_erasure: 0,

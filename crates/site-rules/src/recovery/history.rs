@@ -47,7 +47,8 @@ fn may_have_lost_records(core: &Core, welcome: &Welcome, knew_of_removal: bool) 
     let own = core.memory.head.map(|signed| signed.head.epoch);
     let endorsed = welcome.endorsement.as_ref().map(|(it, _)| it.head.epoch);
     let is_later_epoch = own.max(endorsed).unwrap_or(0) < welcome.head.head.epoch;
-    let is_awaited = !welcome.vouched && !welcome.unheard && is_later_epoch;
+    let has_yet_to_vouch = !welcome.vouched && !welcome.unheard && is_later_epoch;
+    let is_awaited = has_yet_to_vouch || welcome.lacks_seals;
     match own {
         // Any records are those of a mirror, and nothing shows that it is current.
         None => is_awaited,

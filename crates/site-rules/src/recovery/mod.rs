@@ -4,16 +4,17 @@
 //! after a halt, and whenever it knows of a patient whom its roster in the ledger lacks. A crash at
 //! any step costs only time.
 
+mod due_seals;
 mod fetching;
 mod history;
 mod restoring;
 
 use tamsin_protocol::{
-    CALL_PATIENTS_MAX, Call, CallId, Commitment, Endorsement, Pseudonym, Reply, Seal, SiteId,
-    ToHub, ToSite, Welcome,
+    CALL_PATIENTS_MAX, Call, CallId, Endorsement, Pseudonym, Reply, Seal, SiteId, ToHub, ToSite,
+    Welcome,
 };
-use tamsin_transparency::Roster;
 
+pub(super) use self::due_seals::DueSeals;
 pub(super) use self::fetching::{Fetched, Fetching};
 pub(super) use self::history::{History, extends};
 pub(super) use self::restoring::Restoring;
@@ -35,8 +36,6 @@ enum Step {
 pub(super) struct Recovery {
     history: History,
     halted: bool,
-    /// As the ledger has it, or will once the call in flight is done.
-    roster: Roster,
     /// What is yet to be restored.
     endorsement: Option<Endorsement>,
     has_unknown_loss: Option<bool>,
@@ -44,6 +43,8 @@ pub(super) struct Recovery {
     excused: Option<Vec<SiteId>>,
     patients: Vec<Pseudonym>,
     seals: Vec<(Pseudonym, Seal)>,
+    /// Whether the ledger has yet to hear that other seals will follow the halt.
+    puts_off_seals: bool,
     unwritten: Vec<Pseudonym>,
     step: Step,
     /// The newest client request that this session has looked at.
@@ -59,10 +60,10 @@ impl Recovery {
         welcome: &Welcome,
         strays: Vec<Pseudonym>,
         seals: Vec<(Pseudonym, Seal)>,
+        puts_off_seals: bool,
     ) -> Self {
         core.serving.withdraw(&mut core.outputs);
         core.trouble = welcome.halted.then_some(Trouble::Halted);
-        let roster = core.holdings.roster().clone();
         let halted = welcome.halted;
         if !welcome.vouched && !welcome.unheard && !core.is_removed() {
             core.trail.note_recovery(welcome.head.head.epoch);
@@ -75,12 +76,12 @@ impl Recovery {
             endorsement: history.endorsement(core),
             history,
             halted,
-            roster,
             has_unknown_loss,
             excused: (core.recovery.clone())
                 .filter(|excused| halted && !excused.is_empty() && !core.is_removed()),
             patients: strays,
             seals,
+            puts_off_seals,
             unwritten: match welcome.vouched || core.is_removed() {
                 true => Vec::new(),
                 false => core.never_stored(),
@@ -199,9 +200,9 @@ impl Recovery {
     }
 
     /// One call at a time, so that the endorsement and the vouch follow all else. A site that has
-    /// lost its disk takes either to mean that the ledger can tell it what it lacks.
+    /// lost its disk takes either to mean that the ledger can tell it what it lacks, unless seals are due.
     fn call_next(&mut self, core: &mut Core) {
-        let (id, settings) = (core.next_call(), &core.settings);
+        let id = core.next_call();
         self.step = Step::Restoring(id);
         let call = if let Some(excused) = self.excused.take() {
             Call::Excuse(excused)
@@ -209,24 +210,17 @@ impl Recovery {
             Call::NoteUnknownLoss(stands)
         } else if !self.patients.is_empty() {
             let pseudonyms = take_some(&mut self.patients);
-            self.roster.extend(
-                &pseudonyms
-                    .iter()
-                    .map(|pseudonym| pseudonym.0)
-                    .collect::<Vec<_>>(),
-            );
-            let commitment = Commitment::sign(
-                self.roster.root(),
-                settings.incarnation.site,
-                &settings.origin,
-                &settings.signer,
-            );
+            // The next hello then expects these patients, and the leader need not list them.
+            core.holdings.enrol(&pseudonyms);
+            let commitment = core.commit_to(core.holdings.root());
             Call::RestoreRoster {
                 pseudonyms,
                 commitment,
             }
         } else if !self.seals.is_empty() {
             Call::RestoreSeals(take_some(&mut self.seals))
+        } else if std::mem::take(&mut self.puts_off_seals) {
+            Call::NoteSealsDue(true)
         } else if !self.unwritten.is_empty() {
             self.unwritten.retain(|&id| core.has_never_stored(id));
             Call::NoteUnwritten(take_some(&mut self.unwritten))

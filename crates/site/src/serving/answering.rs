@@ -7,7 +7,7 @@ use tamsin_learn::Model;
 use tamsin_learn::worth::Worth;
 use tamsin_node::lease_clock;
 use tamsin_protocol::{Digest, LogIndex, Millis};
-use tamsin_site_rules::{Handover, Site as Rules};
+use tamsin_site_rules::{Handover, Site as Rules, Trouble};
 
 use super::leased::{Lease, Leased, live};
 use crate::combining::LeftOut;
@@ -55,6 +55,8 @@ pub(crate) struct Serving {
     pub(super) stopgap: ArcSwapOption<Leased>,
     /// The low watermark that came with `current`, stored after it.
     pub(super) watermark: AtomicU64,
+    /// What the site's status names as its trouble, if anything.
+    pub(crate) trouble: ArcSwapOption<Trouble>,
 }
 
 impl Serving {
@@ -63,6 +65,7 @@ impl Serving {
             current: ArcSwapOption::empty(),
             stopgap: ArcSwapOption::empty(),
             watermark: AtomicU64::new(0),
+            trouble: ArcSwapOption::empty(),
         }
     }
 
@@ -116,9 +119,12 @@ impl Serving {
                 });
             }
         }
-        Err(Error::unavailable(
-            "this site has no lease from the hubs, so it cannot know that its model is clean",
-        ))
+        let reason =
+            "this site has no lease from the hubs, so it cannot know that its model is clean";
+        Err(Error::unavailable(match &*self.trouble.load() {
+            Some(trouble) => format!("{reason}: {trouble}"),
+            None => reason.into(),
+        }))
     }
 
     pub(crate) fn installed(&self) -> Option<Installed> {

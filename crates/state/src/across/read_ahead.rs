@@ -105,6 +105,12 @@ impl State {
                 self.erasures.read_indexes_ahead(pseudonyms.iter().copied());
                 self.erasures.read_holders_ahead(pseudonyms.iter().copied());
             }
+            Event::Accounts { accounts, .. } => {
+                self.read_returned_ahead(accounts.iter().map(|it| it.request.pseudonym))
+            }
+            Event::WereComplete(completions) => {
+                self.read_returned_ahead(completions.iter().map(|it| it.pseudonym))
+            }
             Event::Assign(count) => self.erasures.read_unassigned_ahead(*count),
             Event::Link(links) => {
                 self.read_ends_ahead(links.iter().flat_map(|link| link.ends));

@@ -70,8 +70,8 @@ impl Erasures {
     }
 
     /// The erasure of `pseudonym` was complete in a lost history, and so cannot become overdue.
-    pub(crate) fn stop_aging(&mut self, pseudonym: Pseudonym) {
-        let age = self.age(self.index_of(pseudonym));
+    pub(crate) fn stop_aging(&mut self, key: impl super::ErasureKey) {
+        let age = self.age(key.index_in(self).expect("only accepted erasures age") as usize);
         Arc::make_mut(&mut self.aging).remove(&age);
     }
 

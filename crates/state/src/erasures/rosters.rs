@@ -65,10 +65,10 @@ impl Erasures {
 
     /// Whether `site` may hold `pseudonym` though its roster lacks it.
     pub fn may_turn_up(&self, site: SiteId, pseudonym: Pseudonym) -> bool {
-        let index = self.indexes.get(pseudonym);
-        let index = index.map_or(self.all.len(), |index| index as usize);
+        // A recovery asks this of every patient, so the row is read only where it decides.
+        let index = || (self.indexes.get(pseudonym)).map_or(self.all.len(), |index| index as usize);
         self.unknown_rosters.contains(&site)
-            && self.unheard.get(&site).is_none_or(|&first| first <= index)
+            && (self.unheard.get(&site)).is_none_or(|&first| first <= index())
     }
 
     /// Whether the roster of `site` is unknown only because a survey has not heard it.

@@ -26,6 +26,8 @@ pub struct Member {
     pub has_every_spelling: bool,
     /// Its signature on that roster, unless it has never enrolled anyone.
     pub commitment: Option<Commitment>,
+    /// See [`Event::SealsDue`](tamsin_protocol::Event::SealsDue).
+    pub has_seals_due: bool,
     /// Its place in the newest version.
     pub slot: Slot,
     /// Each log index at which its slot changed, and the contribution in it from then on.
@@ -36,6 +38,8 @@ pub struct Member {
     pub runs: BTreeSet<String>,
     /// How much of that trail the ledger keeps.
     pub deposited: Deposited,
+    /// The [name](tamsin_protocol::trail::Deposit::name) of its last deposit.
+    pub last_deposit: Option<Digest>,
     /// The log index of each of its deposits, and whether that may have requests to erase.
     pub(crate) deposits: Timeline<bool>,
     /// Its acceptance of the latest epoch that it has recovered into.

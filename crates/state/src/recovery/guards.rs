@@ -106,6 +106,7 @@ impl Guards {
             Event::Enrol { .. }
             | Event::Unenrol { .. }
             | Event::Confirm { .. }
+            | Event::SealsDue { .. }
             | Event::MarkTrail { .. }
             | Event::Deposit { .. }
             | Event::NoteRuns { .. } => self.decided_at = log_index,

@@ -147,6 +147,8 @@ impl Liar {
             halted: false,
             lacks_added: false,
             vouched: true,
+            lacks_seals: false,
+            seals_in_halt_max: 0,
             unheard: false,
             configuration: Some(configuration),
             last_erasure: 0,

@@ -13,7 +13,7 @@ use tamsin_protocol::{
     Account, Completion, CompletionDetail, CompletionTimes, Finding, LogIndex, PatientLink,
     Pseudonym, SiteId, Subject,
 };
-use tamsin_tables::map_in_parts;
+use tamsin_tables::{filter_map_in_parts, map_in_parts};
 
 use super::recorded_persons::member_details;
 use crate::across::erasures::reports::Reporter;
@@ -32,14 +32,13 @@ impl State {
         }
     }
 
-    pub(crate) fn restore_completion(&mut self, completion: Completion) {
-        if self.is_earliest(&completion) {
-            let key = (completion.pseudonym, completion.holder);
-            self.recovery
-                .earlier_completions
-                .times
-                .insert(key, completion.times);
-        }
+    /// Of several for one identifier and holder, the first of the earliest counts.
+    pub(crate) fn restore_completions(&mut self, completions: &[Completion]) {
+        let row = |it: &Completion| ((it.pseudonym, it.holder), it.times);
+        let mut rows = filter_map_in_parts(completions, |it| self.is_earliest(it).then(|| row(it)));
+        rows.sort_by_key(|&(key, times)| (key, times.completed_ms));
+        rows.dedup_by_key(|&mut (key, _)| key);
+        self.recovery.earlier_completions.times.insert_all(rows);
     }
 
     pub(crate) fn restore_detail(&mut self, now: Moment, detail: CompletionDetail) {
@@ -320,7 +319,13 @@ impl State {
     /// Opens an addendum for each holder of these erasures' persons that a completion does not cover,
     /// or else the purge.
     pub(crate) fn find_late_holders(&mut self, now: Moment, erased: &[Pseudonym]) {
-        for &erasure in erased {
+        // A recovery asks this of millions, and finds none. An addendum never uncovers a holder.
+        let covered = map_in_parts(erased, |&erasure| self.covered_earlier(erasure));
+        for (&erasure, covered) in erased.iter().zip(covered) {
+            if let Some(covered) = covered {
+                self.erasures.stop_aging(covered);
+                continue;
+            }
             let was_complete = self.earlier_completion(erasure).is_some();
             // In a halt, the receipts that cover a holder may be yet to come.
             if !self.erasures.is_assigned(erasure) {
@@ -342,6 +347,17 @@ impl State {
             let members = self.erasures.members(erasure).map(|(member, _)| member);
             self.open_addenda_among(now, erasure, &members.collect_vec());
         }
+    }
+
+    /// Finds an assigned `erasure`, if a completion in a lost history covers all the holders of its person.
+    fn covered_earlier(&self, erasure: Pseudonym) -> Option<Located> {
+        let is_covered = |(identifier, _)| {
+            (self.holders_of(identifier)).all(|site| self.covers(erasure, identifier, site))
+        };
+        let are_all_covered = self.earlier_completion(erasure).is_some()
+            && self.erasures.is_assigned(erasure)
+            && self.erasures.members(erasure).all(is_covered);
+        are_all_covered.then(|| self.erasures.locate(erasure))?
     }
 
     /// A request of its own has erased further identifiers of this person. An earlier erasure that

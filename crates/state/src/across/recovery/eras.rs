@@ -17,6 +17,8 @@ use tamsin_protocol::{
 };
 
 use super::keepers::KEEPERS_MAX;
+use tamsin_tables::map_in_parts;
+
 use crate::State;
 use crate::across::erasures::reports::Reporter;
 use crate::erasures::Located;
@@ -190,8 +192,15 @@ impl State {
 
     /// Adopts each of the `accounts` that `site` has given back, if it outranks the ledger's.
     pub(crate) fn adopt(&mut self, log_index: LogIndex, site: SiteId, accounts: &[Account]) {
-        for account in accounts {
-            if !self.yields_to(account) {
+        // No other account bears on that of an identifier which has no links, so those are judged side by side.
+        let are_distinct = accounts.is_sorted_by(|a, b| a.request.pseudonym < b.request.pseudonym);
+        let verdicts = map_in_parts(accounts, |account| {
+            let known = self.erasures.request_for(account.request.pseudonym);
+            let is_alone = !account.request.linked && known.is_some_and(|known| !known.linked);
+            (are_distinct && is_alone).then(|| self.yields_to(account))
+        });
+        for (account, verdict) in accounts.iter().zip(verdicts) {
+            if !verdict.unwrap_or_else(|| self.yields_to(account)) {
                 continue;
             }
             let pseudonym = account.request.pseudonym;

@@ -102,6 +102,11 @@ impl State {
         self.recovery.unknown_losses.contains(&site)
     }
 
+    /// See [`Event::SealsDue`].
+    pub fn lacks_seals(&self, site: SiteId) -> bool {
+        self.member(site).is_some_and(|member| member.has_seals_due)
+    }
+
     pub(crate) fn halt(&mut self, log_index: LogIndex, epoch: u32) {
         assert!(epoch > self.epoch(), "an epoch never recurs in one history");
         self.recovery.begin_halt(log_index, epoch);
