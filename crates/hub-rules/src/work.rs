@@ -109,6 +109,9 @@ pub(super) fn least_work(state: &State, site: SiteId, call: &Call, bytes: usize)
             | Query::Deposits(_)
             | Query::Contribution(_),
         ) => SCAN_WORK,
+        // No lease or client waits for a step of a halt, and each step costs a write.
+        Call::CheckTrail(_) if state.is_halted() => named,
+        Call::RestoreRoster { .. } if state.is_halted() => named.div_ceil(3),
         Call::Query(Query::Erasures { .. }) | Call::CheckTrail(_) => named * STATUS_WORK,
         Call::Query(_) | Call::Link(_) => named * PAIR_WORK,
         Call::Enrol { .. } => named * ENROLMENT_WORK,
