@@ -37,8 +37,10 @@ pub(super) struct Agenda {
     pub(super) only: Option<BTreeSet<Pseudonym>>,
     /// The listings to judge, in order.
     pub(super) listings: Vec<Listing>,
-    /// Attested erasures that leave nothing to judge or to save. They are not among the listings.
+    /// Attested erasures that leave nothing to judge. They are not among the listings.
     pub(super) gone: Set<Pseudonym>,
+    /// The patients among those whom the site does not remember enrolling, as after it has lost its disk.
+    pub(super) forgotten: Set<Pseudonym>,
     /// Patients whom the site remembers enrolling. They include all whom the ledger lacks.
     pub(super) remembered: Vec<Pseudonym>,
 }
@@ -118,17 +120,18 @@ impl ExpectedRoster {
             only: None,
             listings: Vec::new(),
             gone: Set::on(&memory.scratch),
+            forgotten: Set::on(&memory.scratch),
             remembered: Vec::new(),
         };
         let whole = self.whole(core, welcome);
         for pair in whole.merge_join_by(memory.roster.iter(), |(listed, _), id| listed.cmp(id)) {
             match pair.left_and_right() {
                 (Some((id, RosterStatus::Attested)), remembered)
-                    if (remembered.is_some() || id.is_stay())
-                        && !stored.contains(&id)
-                        && !memory.confirmed.contains_key(&id) =>
+                    if !stored.contains(&id) && !memory.confirmed.contains_key(&id) =>
                 {
-                    agenda.gone.extend([id])
+                    agenda.gone.extend([id]);
+                    (agenda.forgotten)
+                        .extend((remembered.is_none() && !id.is_stay()).then_some(id));
                 }
                 (Some(listing), _) => agenda.listings.push(listing),
                 (None, remembered) => agenda.remembered.extend(remembered),
@@ -185,6 +188,7 @@ impl ExpectedRoster {
             remembered: remembered.copied().collect(),
             only: Some(changed),
             gone,
+            forgotten: Set::default(),
         })
     }
 }

@@ -115,9 +115,9 @@ pub enum Outcome {
 
 /// What the driver has read back.
 pub enum Recalled {
-    /// Answers [`Output::Recall`].
-    Receipts(Vec<Receipt>, Vec<tamsin_protocol::ListReceipt>),
-    /// Answers [`Output::RecallCopies`], and says where the rest are, if there may be more.
+    /// Answers [`Output::Recall`], and says where the rest are, if there may be more.
+    Receipts(Vec<Receipt>, Vec<tamsin_protocol::ListReceipt>, Option<u64>),
+    /// Likewise for [`Output::RecallCopies`].
     Copies(Vec<SealedCopies>, Option<u64>),
     /// Answers either, and names the file that the disk cannot read.
     Unreadable(String),
@@ -157,11 +157,12 @@ pub enum Output {
     RememberCheckedTrail(u64),
     /// Hands [`Site::trail_read`] the next page of the audit trail. Each new round begins at its first line.
     ReadTrail { round: u64, scope: TrailScope },
-    /// Hands [`Site::recalled`] the receipts of every earlier [`Output::Save`], unless the link
-    /// changes first.
-    Recall,
-    /// Likewise for about [`RESTORED_BYTES`](tamsin_protocol::RESTORED_BYTES) of the copies of one turn, from this
-    /// place on. The first place is zero.
+    /// Gives the [`Output::Save`] that follows a [`Note::Enrolled`] for each of these patients, who may be millions.
+    SaveRoster(Set<Pseudonym>),
+    /// Hands [`Site::recalled`] some receipts of the earlier [`Output::Save`]s, from this place on, unless the
+    /// link changes first. The first place is zero.
+    Recall(u64),
+    /// Likewise for about [`RESTORED_BYTES`](tamsin_protocol::RESTORED_BYTES) of the copies of one turn.
     RecallCopies(Turn, u64),
     /// Makes every earlier save durable, with this head, and then the page. [`Site::kept`] hears how
     /// that went, even if the link has changed. If the page `replaces_all`, the earlier ones are deleted.

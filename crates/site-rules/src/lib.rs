@@ -725,6 +725,7 @@ impl Core {
             only,
             listings,
             mut gone,
+            forgotten,
             remembered,
         } = changes.unwrap_or_else(|| expected.everyone(self, &welcome, &known));
         welcome.roster = listings;
@@ -733,7 +734,7 @@ impl Core {
         let has_head = self.memory.head.is_some();
         self.quotas_used_up.clone_from(&welcome.quotas_used_up);
         self.review_unwritten(&welcome, &known);
-        let history = History::open(self, &welcome, &known)?;
+        let history = History::open(self, &welcome, &known, forgotten)?;
         if !receipts.is_empty() {
             self.save_receipts(receipts);
         }

@@ -385,8 +385,9 @@ impl Driver {
                     self.remember(log_format::CHECKED_TRAIL, &lines);
                 }
                 Output::ReadTrail { round, scope } => _ = self.trail_reader.send((round, scope)),
-                Output::Recall => self.recall(None),
-                Output::RecallCopies(turn, from) => self.recall(Some((turn, from))),
+                Output::SaveRoster(patients) => _ = self.log_tasks.send(LogTask::Roster(patients)),
+                Output::Recall(from) => self.recall(None, from),
+                Output::RecallCopies(turn, from) => self.recall(Some(turn), from),
                 Output::Keep {
                     head,
                     page,
@@ -483,9 +484,9 @@ impl Driver {
         });
     }
 
-    fn recall(&self, copies: Option<(Turn, u64)>) {
+    fn recall(&self, turn: Option<Turn>, from: u64) {
         if let Some((link, _)) = self.leader {
-            _ = self.log_tasks.send(LogTask::Recall(link, copies));
+            _ = self.log_tasks.send(LogTask::Recall(link, turn, from));
         }
     }
 

@@ -1,5 +1,6 @@
 //! The names of the recovery log's files, and how its heads and notes are stored.
 
+use std::borrow::Cow;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -127,22 +128,48 @@ pub(crate) fn each_note_in(
     unsynced: &[u8],
     mut visit: impl FnMut(Note),
 ) -> io::Result<()> {
-    let mut joined = Vec::new();
-    let mut visit_records = |bytes: &[u8]| {
-        bytes.chunks(NOTE_BYTES).try_for_each(|record| {
-            let notes = Record::notes_in(record, &mut joined)?;
-            notes.into_iter().for_each(&mut visit);
-            io::Result::Ok(())
-        })
+    let is_enough = |note| {
+        visit(note);
+        false
     };
-    for start in (0..end).step_by(PIECE_BYTES) {
-        let mut piece = vec![0; PIECE_BYTES.min((end - start) as usize)];
-        // A torn file ends within a record, whose rest then stays zero.
-        let (mut rest, mut offset) = (&mut piece[..], start);
-        while let length @ 1.. = file.read_at(rest, offset)? {
-            (rest, offset) = (&mut rest[length..], offset + length as u64);
+    notes_from(file, end, unsynced, 0, is_enough).map(drop)
+}
+
+/// The same from a `place` on, to the end of the record with a note that `is_enough`. The places of `unsynced`
+/// follow `end`. Returns where to go on, if there may be more.
+pub(crate) fn notes_from(
+    file: &impl FileExt,
+    end: u64,
+    unsynced: &[u8],
+    mut place: u64,
+    mut is_enough: impl FnMut(Note) -> bool,
+) -> io::Result<Option<u64>> {
+    let mut joined = Vec::new();
+    while place < end + unsynced.len() as u64 {
+        let piece = match place.checked_sub(end) {
+            Some(skipped) => Cow::Borrowed(&unsynced[skipped as usize..]),
+            None => Cow::Owned(read_piece(file, place..end)?),
+        };
+        for record in piece.chunks(NOTE_BYTES) {
+            let notes = Record::notes_in(record, &mut joined)?;
+            place += record.len() as u64;
+            if notes
+                .into_iter()
+                .fold(false, |was, it| is_enough(it) || was)
+            {
+                return Ok(Some(place));
+            }
         }
-        visit_records(&piece)?;
     }
-    visit_records(unsynced)
+    Ok(None)
+}
+
+/// The first piece of these `places`. A torn file ends within a record, whose rest then stays zero.
+fn read_piece(file: &impl FileExt, places: Range<u64>) -> io::Result<Vec<u8>> {
+    let mut piece = vec![0; PIECE_BYTES.min((places.end - places.start) as usize)];
+    let (mut rest, mut offset) = (&mut piece[..], places.start);
+    while let length @ 1.. = file.read_at(rest, offset)? {
+        (rest, offset) = (&mut rest[length..], offset + length as u64);
+    }
+    Ok(piece)
 }

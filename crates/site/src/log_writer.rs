@@ -22,8 +22,10 @@ pub(crate) enum LogTask {
     },
     /// Saves the head durably, and then the page. The flag says that it replaces all earlier pages.
     Keep(Box<SignedHead>, Box<Page>, bool),
-    /// Reads back every receipt, or some copies of one turn, for the session on this link.
-    Recall(LinkId, Option<(Turn, u64)>),
+    /// Adds these patients to the roster, ahead of the next head.
+    Roster(tamsin_tables::Set<tamsin_protocol::Pseudonym>),
+    /// Reads back some receipts, or some copies of one turn, for the session on this link.
+    Recall(LinkId, Option<Turn>, u64),
     /// Saves the head durably, and then deletes the added logs.
     ForgetAdded(Box<SignedHead>),
     /// Stamps this data folder before any later client hears, and then hangs up.
@@ -74,7 +76,8 @@ fn run(mut recovery_log: RecoveryLog, queue: &Receiver<LogTask>, inputs: &Unboun
                 LogTask::Keep(head, next, replaces_all) => {
                     (newest, page) = (Some(*head), Some((*next, replaces_all)))
                 }
-                LogTask::Recall(link, copies) => recall = Some((link, copies)),
+                LogTask::Roster(patients) => recovery_log.add_to_roster(&patients),
+                LogTask::Recall(link, turn, from) => recall = Some((link, turn, from)),
                 LogTask::ForgetAdded(head) => (newest, forgets_added) = (Some(*head), true),
                 // The stamp is renewed for as long as the site runs, which also makes up for a failure.
                 LogTask::Stamp(folder, _done) => _ = tamsin_ledger::stamp_as_current(&folder),
@@ -116,10 +119,10 @@ fn run(mut recovery_log: RecoveryLog, queue: &Receiver<LogTask>, inputs: &Unboun
                     .is_ok();
             _ = inputs.send(Input::Kept(is_kept.then_some(bookmark)));
         }
-        if let Some((link, copies)) = recall {
-            let (file, recalled) = match copies {
-                Some((turn, from)) => ("copies", recovery_log.recall_copies(turn, from)),
-                None => ("notes", recovery_log.recall_receipts()),
+        if let Some((link, turn, from)) = recall {
+            let (file, recalled) = match turn {
+                Some(turn) => ("copies", recovery_log.recall_copies(turn, from)),
+                None => ("notes", recovery_log.recall_receipts(from)),
             };
             let recalled = recalled.unwrap_or_else(|error| {
                 Recalled::Unreadable(format!("data/{FOLDER}/{file} ({error})"))

@@ -74,6 +74,8 @@ pub struct Counts {
     pub takeovers: u64,
     /// Times that a rolled-back ledger was halted for a recovery.
     pub recoveries: u64,
+    /// Times that a site put off its seals until after a halt.
+    pub put_off_seals: u64,
     /// Sites that a recovery went on without.
     pub excuses: u64,
     /// Keepers that were replaced.
@@ -162,6 +164,7 @@ impl std::ops::AddAssign for Counts {
         self.faults += other.faults;
         self.takeovers += other.takeovers;
         self.recoveries += other.recoveries;
+        self.put_off_seals += other.put_off_seals;
         self.excuses += other.excuses;
         self.replaced_keepers += other.replaced_keepers;
         self.starts_by_keepers += other.starts_by_keepers;

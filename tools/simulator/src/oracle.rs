@@ -730,6 +730,7 @@ impl Oracle {
             Event::Survey | Event::Restored => self.is_just_resumed = false,
             Event::HoldFences => counts.fence_holds += 1,
             Event::Excuse { .. } => counts.excuses += 1,
+            Event::SealsDue { stands, .. } => counts.put_off_seals += u64::from(*stands),
             Event::Resume if !self.has_configuration() => {
                 self.violation = Some(Violation::ConfigurationLost)
             }

@@ -44,7 +44,7 @@ impl RecoveryLog {
 
     pub fn recall_receipts(&self) -> Recalled {
         let lists = self.lists.iter().map(|list| list.0.clone());
-        Recalled::Receipts(self.requests.clone(), lists.collect())
+        Recalled::Receipts(self.requests.clone(), lists.collect(), None)
     }
 
     pub fn keep(&mut self, page: Page, replaces_all: bool) {

@@ -511,7 +511,8 @@ impl SiteProcess {
             Output::RememberCheckedTrail(_) | Output::ReadTrail { .. } => {
                 unreachable!("simulated sites have no audit trail")
             }
-            Output::Recall => self
+            Output::SaveRoster(patients) => disk.recovery_log.memory.roster.extend(patients.iter()),
+            Output::Recall(_) => self
                 .greeted_by
                 .iter()
                 .for_each(|&link| self.soon(env, brief_work_ms, Input::Recalled(link))),

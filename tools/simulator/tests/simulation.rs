@@ -273,7 +273,7 @@ fn calls_that_wait_their_turns_and_lists_that_are_cut_keep_every_promise() {
         }
     }
     assert!(
-        counts.cut_lists > 80 && counts.recoveries > 20,
+        counts.cut_lists > 80 && counts.recoveries > 20 && counts.put_off_seals > 3,
         "{counts:?}"
     );
 }

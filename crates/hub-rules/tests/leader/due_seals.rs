@@ -125,7 +125,9 @@ impl Recovery {
         for output in outputs {
             match output {
                 Output::Send(message) => script.say(HOLDER, message),
-                Output::Recall => site.recalled(Recalled::Receipts(Vec::new(), Vec::new())),
+                Output::Recall(_) => {
+                    site.recalled(Recalled::Receipts(Vec::new(), Vec::new(), None))
+                }
                 Output::RecallCopies(..) => site.recalled(Recalled::Copies(Vec::new(), None)),
                 Output::Erase { pseudonyms, .. } => self.purged.extend(pseudonyms),
                 Output::Hangup => self.is_linked = false,

@@ -258,7 +258,9 @@ fn goes_through_recovery(
                     calls -= 1;
                     script.say(HOLDER, call);
                 }
-                Output::Recall => site.recalled(Recalled::Receipts(Vec::new(), Vec::new())),
+                Output::Recall(_) => {
+                    site.recalled(Recalled::Receipts(Vec::new(), Vec::new(), None))
+                }
                 Output::RecallCopies(..) => site.recalled(Recalled::Copies(Vec::new(), None)),
                 Output::RememberLosses(losses) => has_saved_loss = !losses.is_empty(),
                 _ => {}

@@ -282,7 +282,7 @@ fn a_site_purges_the_patients_whom_the_ledger_will_not_take_back() {
         site.receive(0, welcome, &Empty);
     };
     begin(&mut site);
-    site.recalled(site::Recalled::Receipts(Vec::new(), Vec::new()));
+    site.recalled(site::Recalled::Receipts(Vec::new(), Vec::new(), None));
     let call = site
         .take_outputs()
         .into_iter()

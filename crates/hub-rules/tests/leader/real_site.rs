@@ -104,9 +104,13 @@ impl RealSite {
                 }
                 script.say(self.number, message);
             }
-            site::Output::Recall => {
-                let receipts = site::Recalled::Receipts(self.receipts.clone(), self.lists.clone());
-                self.rules.recalled(receipts);
+            // The lists are on the first of two pages.
+            site::Output::Recall(from) => {
+                let (first, second) = self.receipts.split_at(self.receipts.len() / 2);
+                self.rules.recalled(match from {
+                    0 => site::Recalled::Receipts(first.into(), self.lists.clone(), Some(1)),
+                    _ => site::Recalled::Receipts(second.into(), Vec::new(), None),
+                });
             }
             site::Output::RecallCopies(turn, _) => {
                 let mut copies = self.copies.clone();

@@ -6,10 +6,11 @@ use std::sync::Arc;
 use tamsin_protocol::{
     Endorsement, Pseudonym, Receipt, RosterStatus, SignedHead, Start, Subject, Welcome,
 };
+use tamsin_tables::Set;
 use tamsin_transparency::{Hash, Head, verify_consistency};
 
 use crate::core::Core;
-use crate::interface::{Trouble, Verdict};
+use crate::interface::{Output, Trouble, Verdict};
 use crate::memory::Note;
 
 /// The ledger as one session shows it.
@@ -58,11 +59,13 @@ fn may_have_lost_records(core: &Core, welcome: &Welcome, knew_of_removal: bool) 
 }
 
 impl History {
-    /// Checks a welcome, and saves what it tells. The site has records of the `stored` patients.
+    /// Checks a welcome, and saves what it tells. The site has records of the `stored` patients. It once
+    /// held the `forgotten` ones too, who are erased and whom the welcome's roster leaves out.
     pub(crate) fn open(
         core: &mut Core,
         welcome: &Welcome,
         stored: &BTreeSet<Pseudonym>,
+        mut forgotten: Set<Pseudonym>,
     ) -> Verdict<Self> {
         let own = core.memory.head.map(|signed| signed.head);
         let consistent = extends(own, welcome.head, &welcome.proof);
@@ -93,6 +96,11 @@ impl History {
         if has_unknown_loss {
             core.memory.recall(Note::UnknownLoss(true));
             notes.push(Note::UnknownLoss(true));
+        }
+        if !forgotten.is_empty() {
+            (core.never_stored().iter()).for_each(|id| forgotten.remove(id));
+            core.memory.roster.extend(forgotten.iter());
+            core.outputs.push(Output::SaveRoster(forgotten));
         }
         core.save(notes);
         Ok(history)

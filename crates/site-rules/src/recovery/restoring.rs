@@ -21,6 +21,10 @@ pub(crate) struct Restoring {
     copies_from: Option<u64>,
     /// Those that were read, and have yet to be given back.
     copies: VecDeque<SealedCopies>,
+    /// Whether the receipts are too many to be read at once. Each turn then goes through all of them.
+    is_paged: bool,
+    /// Where they go on in the present turn, unless they have all been read.
+    receipts_from: Option<u64>,
     receipts: VecDeque<Receipt>,
     /// Their requests follow no link, so they can come last.
     lists: VecDeque<ListReceipt>,
@@ -31,12 +35,14 @@ pub(crate) struct Restoring {
 impl Restoring {
     /// The copies are the whole history, so a site gives them only to a ledger that may lack some.
     pub(crate) fn begin(core: &mut Core, gives_copies: bool) -> Self {
-        core.outputs.push(Output::Recall);
+        core.outputs.push(Output::Recall(0));
         Self {
             gives_copies,
             turns: &[Turn::Withdrawals, Turn::Links, Turn::Requests],
             copies_from: gives_copies.then_some(0),
             copies: VecDeque::new(),
+            is_paged: false,
+            receipts_from: None,
             receipts: VecDeque::new(),
             lists: VecDeque::new(),
             call: None,
@@ -53,7 +59,12 @@ impl Restoring {
 
     pub(crate) fn recalled(&mut self, core: &mut Core, recalled: Recalled) {
         match recalled {
-            Recalled::Receipts(mut receipts, lists) => {
+            Recalled::Receipts(mut receipts, mut lists, next) => {
+                (self.is_paged, self.receipts_from) = (self.is_paged || next.is_some(), next);
+                if self.is_paged {
+                    receipts.retain(|it| Some(&it.turn()) == self.turns.first());
+                    lists.retain(|_| self.turns.len() == 1);
+                }
                 receipts.sort_by_key(Receipt::turn);
                 (self.receipts, self.lists) = (receipts.into(), lists.into());
             }
@@ -85,7 +96,11 @@ impl Restoring {
                 let lists = self.take_lists();
                 return self.send(core, Call::RestoreLists(lists));
             }
+            if let Some(from) = self.receipts_from {
+                return core.outputs.push(Output::Recall(from));
+            }
             (self.turns, self.copies_from) = (later, self.gives_copies.then_some(0));
+            self.receipts_from = self.is_paged.then_some(0);
         }
     }
 

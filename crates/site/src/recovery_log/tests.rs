@@ -505,16 +505,31 @@ fn an_added_log_that_cannot_be_read_stops_no_start_and_is_never_deleted() {
 impl RecoveryLog {
     /// The single receipts that it would give back.
     fn requests(&self) -> io::Result<Vec<tamsin_protocol::Receipt>> {
-        match self.recall_receipts()? {
-            Recalled::Receipts(receipts, _) => Ok(receipts),
-            _ => unreachable!("it was asked for receipts"),
+        Ok(self.pages()?.into_iter().flat_map(|page| page.0).collect())
+    }
+
+    fn pages(
+        &self,
+    ) -> io::Result<
+        Vec<(
+            Vec<tamsin_protocol::Receipt>,
+            Vec<tamsin_protocol::ListReceipt>,
+        )>,
+    > {
+        let (mut pages, mut next) = (Vec::new(), Some(0));
+        while let Some(from) = next {
+            let Recalled::Receipts(receipts, lists, rest) = self.recall_receipts(from)? else {
+                unreachable!("it was asked for receipts");
+            };
+            pages.push((receipts, lists));
+            next = rest;
         }
+        Ok(pages)
     }
 }
 
-#[test]
-fn damage_to_the_receipts_of_a_list_costs_only_the_one_hit() {
-    let pseudonyms = (0..=u8::MAX).map(|number| Pseudonym([number; 16]));
+fn receipts_for_a_list(count: u128) -> Vec<tamsin_protocol::ListReceipt> {
+    let pseudonyms = (0..count).map(|number| Pseudonym(number.to_le_bytes()));
     let origin = tamsin_protocol::Origin {
         requester: Tag::default(),
         erased_with: None,
@@ -524,20 +539,54 @@ fn damage_to_the_receipts_of_a_list_costs_only_the_one_hit() {
     let governance = Governance::new("test", &[], None, Default::default());
     let stubs = ReceiptKey([0; 32]).issue_stubs(requests, governance.membership());
     let orders = Vec::from_iter(pseudonyms.map(Into::into));
-    let mut lists = Vec::from_iter(stubs.iter().map(|stub| stub.fill_in(&orders).unwrap()));
+    Vec::from_iter(stubs.iter().map(|stub| stub.fill_in(&orders).unwrap()))
+}
+
+/// Each of these takes several records, and the last are not durable yet.
+#[test]
+fn receipts_are_recalled_a_page_at_a_time_and_none_is_cut() {
+    let (dir, lists) = (tempfile::tempdir().unwrap(), receipts_for_a_list(50_000));
+    let notes = Vec::from_iter(lists.iter().cloned().map(Note::List));
+    let (mut recovery_log, _) = start(dir.path()).unwrap();
+    recovery_log.save(head(1), &notes, true).unwrap();
+    recovery_log.save(head(2), &notes, true).unwrap();
+    recovery_log.save(head(3), &notes[..2], false).unwrap();
+    let pages = Vec::from_iter(recovery_log.pages().unwrap().into_iter().map(|page| page.1));
+    assert!(pages.len() > 2 && pages.concat() == [&lists, &lists, &lists[..2]].concat());
+}
+
+#[test]
+fn a_long_roster_is_durable_with_the_next_head() {
+    let (dir, ids) = (tempfile::tempdir().unwrap(), 0..40_001_u128);
+    let patients = Set::from_iter(ids.map(|number| Pseudonym(number.to_le_bytes())));
+    let (mut recovery_log, _) = start(dir.path()).unwrap();
+    recovery_log.add_to_roster(&patients);
+    recovery_log.save(head(1), &[], true).unwrap();
+    assert!(
+        start(dir.path())
+            .unwrap()
+            .1
+            .roster
+            .iter()
+            .eq(patients.iter())
+    );
+}
+
+#[test]
+fn damage_to_the_receipts_of_a_list_costs_only_the_one_hit() {
+    let mut lists = receipts_for_a_list(256);
     let notes = Vec::from_iter(lists.iter().cloned().map(Note::List));
 
     let dir = tempfile::tempdir().unwrap();
     (start(dir.path()).unwrap().0.save(head(1), &notes, true)).unwrap();
     let path = dir.path().join(FOLDER).join(NOTES);
     let bytes = fs::read(&path).unwrap().len();
-    assert!(bytes < 22 * orders.len());
+    assert!(bytes < 22 * 256);
     flip(&path, bytes * 3 / 8);
 
     let (recovery_log, memory) = start(dir.path()).unwrap();
     let lacking = Vec::from_iter(notes.iter().map(|note| memory.lacks(note)));
     assert_eq!(lacking, [false, true, false, false]);
     lists.remove(1);
-    let recalled = recovery_log.recall_receipts().unwrap();
-    assert!(matches!(recalled, Recalled::Receipts(_, found) if found == lists));
+    assert_eq!(recovery_log.pages().unwrap(), [(Vec::new(), lists)]);
 }

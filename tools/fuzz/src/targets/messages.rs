@@ -293,9 +293,10 @@ impl Hospital {
             match output {
                 site::Output::Send(message) => sent.push(message),
                 site::Output::Hangup => self.rules.greeted(),
-                site::Output::Recall => self
-                    .rules
-                    .recalled(site::Recalled::Receipts(Vec::new(), Vec::new())),
+                site::Output::Recall(_) => {
+                    self.rules
+                        .recalled(site::Recalled::Receipts(Vec::new(), Vec::new(), None))
+                }
                 site::Output::RecallCopies(..) => self
                     .rules
                     .recalled(site::Recalled::Copies(Vec::new(), None)),
