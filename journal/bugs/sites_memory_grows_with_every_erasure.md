@@ -45,6 +45,6 @@ Just before those restarts, the site had 199, 282, 300 and 211 MiB, against 220,
 
 **The cost.** A site with some tens of thousands of patients or erasures now reads and writes these files on the thread of its rules. In that run, loads of new patients with one hour each took 26 to 62% longer, erasures 29 to 53% longer, and the last start 7.7 s instead of 3.3 s. A site stops if it cannot read such a file, and a restart mends that. With under 256 MiB free on its disk, it keeps further rows in memory.
 
-**What is left.** An emptied site saves a note of every patient at once, which took 393 bytes for each erasure. [That script](../../tests/known_bugs/model/emptied_site_needs_memory_for_all_its_erasures.py) is an expected failure. By reading, a recovery needs as much or more for the site's receipts. A decided draft still keeps its author and reference in memory, a call that changed links its id, and a registry its list.
+**What is left.** An emptied site and a recovery were [mended later](emptied_site_needs_memory_for_all_its_erasures.md). A decided draft still keeps its author and reference in memory, a call that changed links its id, and a registry its list.
 
 **The tests.** [The script](../../tests/known_bugs/fixed/sites_memory_grows_with_every_erasure.py) failed until the fix. It now also bounds the peak of a start, and loads erased patients again after a restart and after a lost ledger. The tests of `crates/scratch` were run only with the fix. In one seed of seven, the simulator's sites keep nearly all their rows in a scratch space.

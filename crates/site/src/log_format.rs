@@ -153,10 +153,8 @@ pub(crate) fn notes_from(
         for record in piece.chunks(NOTE_BYTES) {
             let notes = Record::notes_in(record, &mut joined)?;
             place += record.len() as u64;
-            if notes
-                .into_iter()
-                .fold(false, |was, it| is_enough(it) || was)
-            {
+            let verdicts = notes.into_iter().map(&mut is_enough);
+            if verdicts.max() == Some(true) {
                 return Ok(Some(place));
             }
         }

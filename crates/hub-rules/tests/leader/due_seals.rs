@@ -42,6 +42,8 @@ struct Recovery {
     listed: usize,
     /// The patients whom the site has been told to purge.
     purged: Vec<Pseudonym>,
+    /// How many patients it has saved on its roster one by one, and how many as a whole.
+    saved: (usize, usize),
 }
 
 impl Recovery {
@@ -70,6 +72,7 @@ impl Recovery {
             batches: 0,
             listed: 0,
             purged: Vec::new(),
+            saved: (0, 0),
         };
         this.run();
         this
@@ -130,6 +133,11 @@ impl Recovery {
                 }
                 Output::RecallCopies(..) => site.recalled(Recalled::Copies(Vec::new(), None)),
                 Output::Erase { pseudonyms, .. } => self.purged.extend(pseudonyms),
+                Output::Save { notes, .. } => {
+                    let enrolled = notes.iter().filter(|it| matches!(it, Note::Enrolled(_)));
+                    self.saved.0 += enrolled.count();
+                }
+                Output::SaveRoster(patients) => self.saved.1 += patients.iter().count(),
                 Output::Hangup => self.is_linked = false,
                 _ => {}
             }
@@ -225,6 +233,21 @@ fn once_the_seals_are_back_a_lost_disk_has_its_patients_named() {
     recovery.empty_the_disk();
     assert!(!recovery.site.has_unknown_loss());
     assert_eq!(recovery.site.missing(|_| None).unwrap().len(), PATIENTS);
+}
+
+#[test]
+fn an_emptied_site_makes_no_note_for_each_erased_patient() {
+    let mut recovery = Recovery::resumed(100);
+    let (script, pseudonyms) = (&mut recovery.script, Vec::from_iter((0..90).map(patient)));
+    script.call(2, Call::erase(pseudonyms.clone()));
+    let work = Work::Listed(Vec::new());
+    script.say(
+        HOLDER,
+        script.attestation(HOLDER, vec![Attested { pseudonyms, work }]),
+    );
+    script.pass(1_000, &[]);
+    recovery.empty_the_disk();
+    assert_eq!(recovery.saved, (10, 90));
 }
 
 #[test]

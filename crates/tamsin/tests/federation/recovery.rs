@@ -1073,3 +1073,16 @@ async fn a_risk_says_that_it_lacks_a_hospital_that_a_recovery_has_left_out() -> 
     assert_eq!(codes, ["partial_model"]);
     Ok(())
 }
+
+#[tokio::test]
+async fn a_prediction_that_a_halt_refuses_says_why() -> Result<()> {
+    let region = Region::launch(Spec::new(2)).await?;
+    region.settle().await?;
+    lose_the_ledger(&region)?;
+    eventually("a refusal that names the remedy", PATIENCE, || async {
+        let refusal = region.site(1).predict_stays(&stays(1)).await.err();
+        ensure!(refusal.is_some_and(|it| it.to_string().contains("tamsin recover")));
+        Ok(())
+    })
+    .await
+}

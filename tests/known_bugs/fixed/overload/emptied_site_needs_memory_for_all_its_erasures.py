@@ -1,9 +1,4 @@
-"""A site has erased 100,000 patients, and stores one. It loses `data/`, and its next start needs hundreds of bytes for each of those erasures.
-
-It breaks no promise, but a site that has erased millions and is given little memory would not get through that start.
-Cause: the first welcome saves a note of every patient at once (`History::open` in crates/site-rules/src/recovery/history.rs).
-A recovery of the ledger likewise reads all the site's receipts at once (`RecoveryLog::requests` in crates/site/src/recovery_log.rs).
-Right: both go in parts.
+"""A site has erased 100,000 patients, and stores one. It loses `data/`, and its next start must not need hundreds of bytes for each of those erasures.
 
 With `control`, the site keeps `data/`."""
 
