@@ -82,6 +82,8 @@ impl LeaderState {
             halted: state.is_halted(),
             lacks_added: state.may_lack_some_of(&hello.added),
             vouched: state.knows_roster(site),
+            lacks_seals: state.lacks_seals(site),
+            seals_in_halt_max: self.budget.short_call,
             unheard: state.erasures().is_unheard(site),
             configuration: is_news.then_some(configuration),
             last_erasure: state.erasures().last_erasure(site),
