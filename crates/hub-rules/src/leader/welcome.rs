@@ -5,7 +5,6 @@ use tamsin_protocol::{
     CALL_PATIENTS_MAX, Claim, Hello, Listing, Millis, ReceiptKey, ToSite, Welcome,
 };
 use tamsin_state::State;
-use tamsin_tables::filter_map_in_parts;
 
 use super::LeaderState;
 use crate::output::{LinkId, Output};
@@ -120,11 +119,11 @@ impl LeaderState {
 /// requests yet, and if the ledger then loses them, only the receipts tell why the records are gone. One that
 /// a site has given back is safe at that site.
 fn receipts_for_purges(state: &State, key: ReceiptKey, listings: &[Listing]) -> Vec<ToSite> {
-    let is_new = |id| state.erasures().get(id).is_some_and(|it| !it.restored);
-    let due = filter_map_in_parts(listings, |&(id, status)| {
-        (status.awaits(Claim::Purged) && is_new(id)).then_some(id)
-    });
-    let mut subjects = state.subjects_for(due.into_iter());
+    let due = listings
+        .iter()
+        .filter(|(_, status)| status.awaits(Claim::Purged));
+    let is_new = |&id: &_| state.erasures().get(id).is_some_and(|it| !it.restored);
+    let mut subjects = state.subjects_for(due.map(|&(id, _)| id).filter(is_new));
     subjects.retain(
         |it| !matches!(it, tamsin_protocol::Subject::Remark(each) if !each.remark.has_receipt()),
     );
