@@ -87,6 +87,10 @@ pub enum ToHub {
     RosterPartReceived,
     /// Before a welcome, an operator's word that no machine's disk has gone back in time.
     NothingRestored,
+    /// An operator's word that no hub runs on a machine which the hubs have left.
+    OldHubsOff,
+    /// An operator's word that this removed hospital will never give its roster back.
+    WriteOff(SiteId),
     /// Ahead of the hello, the erased stays that the site knows of, if any.
     ExpectsStays(StaysDigest),
     /// Right behind the hello, and whenever it changes.
@@ -144,7 +148,7 @@ impl ToHub {
                 change.is_by(site, key, origin)
             }
             // Only the ledger knows whose signature an application needs.
-            Self::Apply(_) => true,
+            Self::Apply(_) | Self::OldHubsOff | Self::WriteOff(_) => true,
             Self::Kept(_) | Self::Ended(_) | Self::RosterPartReceived | Self::NothingRestored => {
                 true
             }

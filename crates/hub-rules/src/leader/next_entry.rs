@@ -102,6 +102,7 @@ impl LeaderState {
                 .roster_to_copy()
                 .map(|site| Event::CopyRoster { site });
             entry.events.extend(copying);
+            entry.events.extend(self.write_off(state));
             entry.events.extend(self.quotas.take_notes(now));
             if state.erasures().has_unjudged() {
                 entry.events.push(Event::Judge(STEP_ERASURES));
@@ -111,6 +112,7 @@ impl LeaderState {
             } else if !state.holds_fences() {
                 entry.events.extend(self.leases.fence(state, now));
             }
+            entry.events.extend(self.leave_old_hubs(state, now));
             let kept_size = self.keeping.kept_size_for_lease(state);
             entry
                 .events
@@ -328,21 +330,8 @@ impl LeaderState {
             let Some(asked_at) = session.asked_at.take() else {
                 continue;
             };
-            let has_joined = state.incarnations().contains(&session.incarnation);
-            if state.belongs(site)
-                && (has_joined
-                    || entry.add(
-                        &mut self.quotas,
-                        site,
-                        Event::Join(session.incarnation),
-                        Purpose::Upkeep,
-                    ))
-            {
+            if state.belongs(site) && entry.join(&mut self.quotas, session.incarnation) {
                 expired.remove(&session.incarnation);
-                if !has_joined {
-                    let start = Event::Starts(vec![state.next_start(site)]);
-                    entry.events.push(start);
-                }
                 self.deferred.push((
                     session.link,
                     DeferredReply::Grant(session.incarnation, asked_at),

@@ -210,6 +210,7 @@ fn network_concerns(network: &Network) -> Vec<String> {
             erasures(*erasures_owed)
         ));
     }
+    concerns.extend(super::recover::with_old_hubs(&network.sites));
     let keepers = &network.keepers;
     if keepers.saving() < keepers.quorum {
         let failing = match keepers.failing.is_empty() {
@@ -241,7 +242,8 @@ fn roster_concern(roster: RosterState) -> Option<&'static str> {
         ),
         RosterState::Unknown => Some(
             "has not given back its roster. It must run, and if its status says so, its operator \
-             must run `tamsin recover` there",
+             must run `tamsin recover` there. If it never can, remove it and then run `tamsin recover \
+             --write-off`",
         ),
     }
 }
@@ -459,6 +461,7 @@ mod tests {
                 roster: RosterState::Known,
                 over_quota: false,
                 lagging: false,
+                may_be_with_old_hubs: false,
             }];
             let as_of = Timestamp(hours * HOUR_MS);
             network_concerns(&Network {
