@@ -8,8 +8,12 @@ use std::iter::once;
 
 use tamsin_protocol::{Claim, Pseudonym, Receipt, ReceiptKey, SiteId, Subject};
 use tamsin_state::State;
+use tamsin_tables::filter_map_in_parts;
 
 use super::work::{Budget, PAIR_WORK};
+
+/// The cost of a part is told from this many erasures.
+const SAMPLED_ERASURES: usize = 256;
 
 pub(super) struct ReceiptTransfer {
     site: SiteId,
@@ -24,8 +28,9 @@ impl ReceiptTransfer {
 
     /// About how many receipts the next part has.
     pub(super) fn cost(&self, state: &State, first_unsaved: usize, budget: Budget) -> usize {
-        let (graph, mut receipts) = (state.links().graph(), 0);
-        for (_, id) in self.due(state, first_unsaved) {
+        let (erasures, graph, mut receipts) = (state.erasures(), state.links().graph(), 0);
+        let owed = erasures.owed_from(self.site, self.next.max(first_unsaved));
+        for (_, id) in self.due(state, &Vec::from_iter(owed.take(SAMPLED_ERASURES))) {
             receipts += graph.links_among(once(id));
             if receipts >= part_receipts(budget) {
                 break;
@@ -42,18 +47,16 @@ impl ReceiptTransfer {
         budget: Budget,
         key: ReceiptKey,
     ) -> (Vec<Receipt>, bool) {
+        let mut owed = (state.erasures()).owed_from(self.site, self.next.max(first_unsaved));
+        let indexes = Vec::from_iter(owed.by_ref().take(budget.step));
         let membership = state.governance().membership();
         let (mut part, mut covered) = (Vec::new(), HashSet::new());
-        let (mut next, mut is_last) = (self.next, true);
-        for (index, id) in self.due(state, first_unsaved) {
-            let is_covered = covered.contains(&id);
-            if !is_covered && part.len() >= part_receipts(budget) {
-                is_last = false;
-                break;
-            }
-            next = index + 1;
-            if is_covered {
+        for (index, id) in self.due(state, &indexes) {
+            if covered.contains(&id) {
                 continue;
+            } else if part.len() >= part_receipts(budget) {
+                self.next = index;
+                return (part, false);
             }
             for subject in state.subjects_for(once(id)) {
                 if !matches!(&subject, Subject::Remark(each) if !each.remark.has_receipt()) {
@@ -64,18 +67,18 @@ impl ReceiptTransfer {
                 }
             }
         }
-        self.next = next;
-        (part, is_last)
+        self.next = indexes.last().map_or(self.next, |last| last + 1);
+        (part, owed.next().is_none())
     }
 
-    /// A request that a site has given back is safe at that site.
-    fn due(&self, state: &State, first_unsaved: usize) -> impl Iterator<Item = (usize, Pseudonym)> {
-        let (erasures, site) = (state.erasures(), self.site);
-        let first = self.next.max(first_unsaved);
-        erasures.owed_from(site, first).filter_map(move |index| {
+    /// Those of the owed erasures at these `indexes` that need receipts. A request that a site has given back is
+    /// safe at that site. After a recovery there are millions of those, so they are read side by side.
+    fn due(&self, state: &State, indexes: &[usize]) -> Vec<(usize, Pseudonym)> {
+        let erasures = state.erasures();
+        filter_map_in_parts(indexes, |&index| {
             let (id, erasure) = erasures.all().at(index);
-            let (_, status) = erasures.owed_listing(site, index).listing;
-            (status.awaits(Claim::Purged) && !erasure.restored).then_some((index, id))
+            let status = || erasures.owed_listing(self.site, index).listing.1;
+            (!erasure.restored && status().awaits(Claim::Purged)).then_some((index, id))
         })
     }
 }
