@@ -38,6 +38,12 @@ Accuracy is in points of AUROC. Each figure is of the commit and the machine tha
 A figure is of the commit named beside it, and [the benchmarks](../docs/benchmarks.md) have the current ones. [The changelog](../CHANGELOG.md) says what each release was.
 "The starting design" is the sketch that we had before any code, and F is the cost of one full retrain. The pages use today's names, but quote commands as they were run; [the words](the-words.md) translates the older ones.
 
+### Bugs at the limits
+
+- [What does a restored hub assume of its earlier self?](decisions/a-hub-that-has-moved.md)
+- [A loss that is measured](decisions/a-loss-that-is-measured.md)
+- [What must a halt wait for?](decisions/what-a-halt-must-wait-for.md)
+
 ### Ten national storms in a row
 
 [Where the storms stand](measurements/where-the-storms-stand.md) has the present table, and what stands in the way. [The outside tests](reviews/outside-tests-of-the-faster-storm.md) has what they found, and every check.

@@ -8,9 +8,7 @@ These are among the [known issues](../../README.md#known-issues) and the [limits
 
 - [A copy of a site's folder without its data brings back an erased patient's standby](snapshot_or_emptied_copy_brings_back_an_erased_patients_standby.md)
 - [An erased stay is not handed over](erased_stay_is_not_handed_over.md)
-- [A site that wrote on another machine says that it stored nothing](site_that_wrote_on_another_machine_says_not_found.md)
 - [A successor drops the right copy of a stay](successor_drops_the_right_copy_of_a_stay.md)
-- [A hub that is cut off keeps leasing after it was restored elsewhere](cut_off_hub_keeps_leasing_after_its_restore_elsewhere.md)
 - [A patient with very many stays kills a small site](patient_with_very_many_stays_kills_a_small_site.md)
 - [Erased stays of one patient hold up every start](erased_stays_of_one_patient_hold_up_every_start.md)
 - [A restored, removed hospital never rejoins a recovered ledger](restored_removed_hospital_never_rejoins.md)
@@ -37,6 +35,33 @@ These are among the [known issues](../../README.md#known-issues) and the [limits
 
 ## Fixed
 
+- [A backup lacked the membership that only the mirror had](backup_lacks_the_membership_that_only_the_mirror_has.md)
+- [A checkpoint that rotted failed every audit until a restart](checkpoint_that_rots_fails_audits_until_a_restart.md)
+- [The console said that a list had failed, after it was erased](console_says_did_not_work_after_it_has_erased.md)
+- [A site on a copied disk keeps its standby silent for seconds after it has reached the hubs](copied_standby_stays_silent_for_seconds.md)
+- [A site with a damaged `standby.json` refuses predictions](damaged_standby_refuses_predictions.md)
+- [An earlier model spec trusted a low score](earlier_model_spec_trusts_a_low_score.md)
+- [An emptied site needs memory for all its erasures](emptied_site_needs_memory_for_all_its_erasures.md)
+- [Behind nginx, a part of an export passed for the whole](export_cut_behind_nginx_passes_for_whole.md)
+- [`tamsin load` missed two faults until it had stored records](fhir_stay_over_the_limit_is_loaded_in_part.md)
+- [A hospital without its keys keeps every erasure open](hospital_without_keys_keeps_every_erasure_open.md)
+- [`tamsin join` and `tamsin invite` did not sync what they had made](join_and_invite_do_not_sync_their_names.md)
+- [Late links to widely linked patients stopped every hospital](late_links_to_widely_linked_patients_stop_every_hospital.md)
+- [`tamsin load` exited with 0 when a correction needed a time](load_exits_with_0_when_a_correction_needs_a_time.md)
+- [A long recovery looks stuck](long_recovery_looks_stuck.md)
+- [A lost ledger stops a large federation for long](lost_ledger_stops_a_large_federation_for_long.md)
+- [`tamsin predict` parted a stay whose patient was spelt in two ways](predict_parts_a_stay_with_two_spellings.md)
+- [A `.psv` file of many encounters became one patient](psv_file_of_many_encounters_becomes_one_patient.md)
+- [A returning holder of widely linked patients stopped every hospital](returning_holder_of_widely_linked_patients_stops_every_hospital.md)
+- [A site that started itself again left its worker as a zombie](site_that_starts_again_leaves_a_zombie.md)
+- [The commands gave up on a slow line, however steadily it flowed](slow_line_never_gets_the_trail.md)
+- [A snapshot of a site's disk brings back a standby that it had removed](snapshot_brings_back_a_removed_standby.md)
+- [A successor refuses a deposit that is sent again](successor_refuses_a_deposit_that_is_sent_again.md)
+- [A tab showed one person, and erased as another](tab_keeps_anns_name_and_list_after_bob_signs_in.md)
+- [A table took an id in curly quotation marks or brackets](table_takes_an_id_in_curly_quotes_or_brackets.md)
+- [`tamsin erase` promised a draft, and then erased at once](terminal_promises_a_draft_and_erases.md)
+- [A site's threads kept the memory of every large reply](threads_keep_the_memory_of_large_replies.md)
+- [A long withdrawal said that parted ids were still linked](withdrawal_in_parts_says_still_linked.md)
 - [The advice was wrong in a halt, and at a removed site](advice_is_wrong_in_a_halt_and_at_a_removed_site.md)
 - [The approver was not told that a list matches nobody](approver_is_not_told_that_a_list_matches_nobody.md)
 - [The audit of a late holder retrained the wrong shard](audit_of_a_late_holder_retrains_the_wrong_shard.md)
@@ -63,6 +88,7 @@ These are among the [known issues](../../README.md#known-issues) and the [limits
 - [A count at the end of a list erased a stranger](count_at_the_end_of_a_list_erases_a_stranger.md)
 - [An approval that was cut could be cancelled after it had erased](cut_approval_is_refused_after_it_has_erased.md)
 - [A list that was cut left charts which its preview had shown](cut_list_spares_a_previewed_chart.md)
+- [A hub that is cut off keeps leasing after it was restored elsewhere](cut_off_hub_keeps_leasing_after_its_restore_elsewhere.md)
 - [`--dismiss` dropped an erasure whose certificate the trail showed](dismiss_drops_an_erasure_whose_certificate_the_trail_shows.md)
 - [A dismissed line halted everybody at the next restore](dismissed_line_halts_everybody_at_the_next_restore.md)
 - [A doubled file hid a missing one](doubled_file_hides_a_missing_one.md)
@@ -97,6 +123,7 @@ These are among the [known issues](../../README.md#known-issues) and the [limits
 - [An etcd that had reached its quota never took a write again](full_etcd_never_recovers.md)
 - [A full export that listed a deletion asked for the full export](full_export_with_a_deletion_asks_for_the_full_export.md)
 - [A half-restored hub started with an empty ledger](half_restored_hub_starts_with_an_empty_ledger.md)
+- [A layout that was held back took over after a lost disk](held_back_layout_takes_over_after_a_lost_disk.md)
 - [A holder that a draft brought in after the purge got no addendum](holder_between_purge_and_completion_gets_no_addendum.md)
 - [An honest site failed its audit after a power loss](honest_site_fails_its_audit_after_a_power_loss.md)
 - [A hospital that did not contribute shared its score](hospital_that_does_not_contribute_shares_its_score.md)
@@ -177,6 +204,7 @@ These are among the [known issues](../../README.md#known-issues) and the [limits
 - [A second restore with a damaged backup stopped the site](second_restore_with_a_damaged_backup_stops_the_site.md)
 - [The shipped unit made a backup refuse linked data](shipped_unit_makes_backup_and_restore_refuse_linked_data.md)
 - [Nobody could sign in, over fields that the site does not use](sign_in_fails_over_fields_that_the_site_does_not_use.md)
+- [A site that wrote on another machine says that it stored nothing](site_that_wrote_on_another_machine_says_not_found.md)
 - [A file of an earlier download was loaded as new](stale_file_of_an_earlier_download_is_loaded_as_new.md)
 - [A cleared stranger was erased once the patient's chart was emptied](stranger_whose_draft_was_cancelled_is_erased_once_the_patients_chart_is_emptied.md)
 - [A table stored an id with a spreadsheet's apostrophe](table_stores_an_id_with_a_spreadsheets_apostrophe.md)
@@ -690,7 +718,6 @@ These are among the [known issues](../../README.md#known-issues) and the [limits
 - [An erasure let a failed layout or candidate take over](erasure_lets_a_failed_layout_or_candidate_take_over.md)
 - [A candidate whose members were all unsound was ready](candidate_whose_members_are_all_unsound_is_ready.md)
 - [A layout whose shards got no model took over](layout_whose_shards_get_no_model_takes_over.md)
-- [A layout that was held back took over after a lost disk](held_back_layout_takes_over_after_a_lost_disk.md)
 - [An audit failed an honest site whose layout was held back](audit_fails_an_honest_site_whose_layout_is_held_back.md)
 - [A larger budget was never ready beside a layout that needed it](larger_budget_is_never_ready_beside_a_layout_that_needs_it.md)
 - [A site was ready for a candidate with which it could not answer](candidate_that_drops_the_base_is_ready_without_any_member.md)
