@@ -37,6 +37,8 @@ const ACTIONS = {
   stays_replaced: ["Replaced stored stays", true],
   retention_limit_set: ["Set how long stays are kept"],
   stays_duplicated: ["Sent stays that are also stored under another patient"],
+  stays_named: ["Had the site note how to recognise stays that are to be erased"],
+  erased_encounters_sent: ["Sent stays whose encounter ids were erased under other patients"],
   stays_backdated: ["Sent earlier dates of admission for stored stays"],
   batch_withdrawn: ["A batch of old stays was withdrawn, since not all were due any more, or the limit was suspended"],
   retention_limit_lifted: ["Lifted the limit on how long stays are kept"],
@@ -127,7 +129,7 @@ function row(event) {
   const notes = action === "gap" ? gapWords(event)
     : action === "unwitnessed" ? doubtWords(event)
     : action === "retention_limit_set" ? plural(number, "year")
-    : ["stays_backdated", "stays_duplicated", "batch_withdrawn"].includes(action) ? plural(number, "stay")
+    : ["stays_backdated", "stays_duplicated", "stays_named", "erased_encounters_sent", "batch_withdrawn"].includes(action) ? plural(number, "stay")
     : since ? ["accepted ", moment(since)]
     : [detail, linked && `with ${plural(linked, "linked identifier")}`, !countsPatients && number > 1 && `${count(number)} times`].filter(Boolean).join(", ");
   return [

@@ -39,6 +39,7 @@ pub struct AppState {
     pub list_looks: ListLooks,
     pub list_turn: ListTurn,
     pub retention: Enforcement,
+    pub returned_stays: crate::workflows::returned_stays::Settled,
     /// The columns that the federation's records have.
     pub columns: Columns,
     /// Which FHIR codes are which measurements, at this hospital.

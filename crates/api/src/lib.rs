@@ -100,6 +100,7 @@ pub async fn serve(listener: TcpListener, site: Site) -> Result<(), Error> {
         list_looks: Default::default(),
         list_turn: Default::default(),
         retention: Default::default(),
+        returned_stays: Default::default(),
         trail_place: Default::default(),
         trail_marks: Default::default(),
         site,
@@ -118,6 +119,7 @@ pub async fn serve(listener: TcpListener, site: Site) -> Result<(), Error> {
     tokio::spawn(plausibility::watch(app.clone()));
     tokio::spawn(routes::retention::enforce(app.clone()));
     tokio::spawn(workflows::follower::run(app.clone()));
+    tokio::spawn(workflows::returned_stays::watch(app.clone()));
     if let Some(reads) = app.site.take_trail_reads() {
         tokio::spawn(routes::lost_lines::read_for_check(app.clone(), reads));
     }

@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use tamsin_client::shapes::{Action, Event};
 use tamsin_protocol::Pseudonym;
 
+use crate::register::Register;
 use crate::replicas::Urgency;
 use crate::{Office, lock};
 
@@ -19,7 +20,7 @@ pub(crate) struct Duplicates(BTreeSet<[Pseudonym; 2]>);
 
 impl Duplicates {
     pub fn apply(&mut self, event: &Event) {
-        let is_own_draft = event.who.as_deref() == Some(AUTHOR);
+        let is_own_draft = is_drafted_by_site(event, REFERENCE);
         match event.action {
             Action::StaysDuplicated => {
                 for &[one, other] in event.pseudonyms.as_chunks().0 {
@@ -45,6 +46,11 @@ impl Duplicates {
         let range = [first, Pseudonym([0; 16])]..=[last, Pseudonym([u8::MAX; 16])];
         self.0.range(range).copied().collect()
     }
+}
+
+/// Whether the site itself is the event's author, under this `reference`.
+pub(crate) fn is_drafted_by_site(event: &Event, reference: &str) -> bool {
+    (event.who.as_deref(), event.reference.as_deref()) == (Some(AUTHOR), Some(reference))
 }
 
 impl Office {
@@ -76,16 +82,25 @@ impl Office {
             let pairs = register.duplicates.between(first, last).into_iter();
             let mut copies = BTreeSet::from_iter(pairs.map(|[_, copy]| copy));
             copies.retain(|copy| erased.range(copy.patient_range()).next().is_none());
-            if copies.is_empty() {
-                continue;
+            if !copies.is_empty() {
+                self.draft_stays(&mut register, Vec::from_iter(copies), REFERENCE);
             }
-            let event = Event::new(Action::DraftOpened, AUTHOR).about(Vec::from_iter(copies));
-            let event = Event {
-                reference: Some(REFERENCE.into()),
-                draft: Some(register.new_list_id(event.at)),
-                ..event.detail("of single stays")
-            };
-            self.append(&mut register, event, Urgency::Routine);
         }
+    }
+
+    /// Opens a draft of these `stays` in the site's own name.
+    pub(crate) fn draft_stays(
+        &self,
+        register: &mut Register,
+        stays: Vec<Pseudonym>,
+        reference: &str,
+    ) {
+        let event = Event::new(Action::DraftOpened, AUTHOR).about(stays);
+        let event = Event {
+            reference: Some(reference.into()),
+            draft: Some(register.new_list_id(event.at)),
+            ..event.detail("of single stays")
+        };
+        self.append(register, event, Urgency::Routine);
     }
 }

@@ -11,6 +11,7 @@ use tamsin_tables::{Map, Scratch, Set};
 use crate::duplicates::Duplicates;
 use crate::registries::Registries;
 use crate::retention::LimitInForce;
+use crate::returned_stays::ReturnedStays;
 use crate::sent_lists::SentLists;
 use crate::taken::{KEPT_SMALL_ROWS, Name, Number, Taken, in_file_order, name_of};
 use crate::{Patients, Unread};
@@ -81,6 +82,7 @@ pub(crate) struct Register {
     uncounted: Set<Pseudonym>,
     pub retention: LimitInForce,
     pub duplicates: Duplicates,
+    pub returned_stays: ReturnedStays,
     pub lists: BTreeMap<String, List>,
     pub registries: Registries,
     /// The ids of the lists that were opened since the site last started.
@@ -99,6 +101,7 @@ impl Register {
             approval,
             taken: Taken::on(scratch),
             sent_lists: SentLists::on(scratch),
+            returned_stays: ReturnedStays::on(scratch),
             uncounted: Set::on(scratch),
             approved_links: Map::on(scratch, KEPT_SMALL_ROWS),
             ..Self::default()
@@ -111,6 +114,7 @@ impl Register {
         }
         self.retention.apply(event);
         self.duplicates.apply(event);
+        self.returned_stays.apply(event);
         match event.action {
             Action::Started => self.opened_since_start.clear(),
             Action::Gap | Action::Unwitnessed => self.doubt_lists(event.action),

@@ -59,6 +59,22 @@ impl Pseudonym {
         filled_with(u8::MIN)..=filled_with(u8::MAX)
     }
 
+    /// This stay's id behind the encounter's hash in `name`, and without its mark. Such keys put the stays of one name together.
+    pub fn filed_under(self, name: Self) -> Self {
+        let Self(mut bytes) = self;
+        bytes[MARK_START..].copy_from_slice(&name.0[PATIENT_BYTES..MARK_START]);
+        bytes.rotate_right(MARK.len());
+        Self(bytes)
+    }
+
+    /// The id that [`Self::filed_under`] has made this of.
+    pub fn unfiled(self) -> Self {
+        let Self(mut bytes) = self;
+        bytes.rotate_left(MARK.len());
+        bytes[MARK_START..].copy_from_slice(&MARK);
+        Self(bytes)
+    }
+
     /// The range in which to look for the patient whom the erasure with this id concerns.
     pub fn patient_range(self) -> RangeInclusive<Self> {
         match self.is_stay() {

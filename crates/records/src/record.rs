@@ -121,6 +121,16 @@ pub struct Stay {
 }
 
 impl Stay {
+    /// A stay of which only the ids are known.
+    pub fn named(patient: PatientId, encounter: String) -> Self {
+        Self {
+            patient,
+            encounter,
+            admitted: None,
+            rows: Vec::new(),
+        }
+    }
+
     /// In a load of whole stays, how many hours have a value in their last version.
     pub fn records_that_count(&self) -> u64 {
         let hours = self.rows.chunk_by(|a, b| a.hour == b.hour);

@@ -72,6 +72,24 @@ impl Site {
         Ok(())
     }
 
+    /// Those of the `patients` whom a predecessor may hold, or may have held until it was emptied.
+    pub(crate) async fn held_by_predecessors(
+        &self,
+        patients: BTreeSet<Pseudonym>,
+    ) -> Result<BTreeSet<Pseudonym>, Error> {
+        let mut held = BTreeSet::new();
+        if patients.is_empty() || self.predecessors().await?.is_empty() {
+            return Ok(held);
+        }
+        for some in Vec::from_iter(patients).chunks(CALL_PATIENTS_MAX) {
+            match self.ask(Query::FormerHolders(some.to_vec())).await? {
+                Answer::FormerHolders(all) => held.extend(all.into_iter().flat_map(|it| it.2)),
+                other => return Err(other.into()),
+            }
+        }
+        Ok(held)
+    }
+
     /// Takes out of `stays` those whose erasure would be refused for a predecessor's sake, and says why.
     pub async fn hold_back_stays(
         &self,

@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tamsin_protocol::{Answer, CALL_PATIENTS_MAX, Pseudonym, Query};
-use tamsin_records::{Batch, PATIENT_RECORDS_MAX, PatientId, Row, Series, Stay};
+use tamsin_records::{Batch, PATIENT_RECORDS_MAX, Row, Series, Stay};
 use tamsin_site_rules::{ClientRequest, Outcome};
 use tamsin_unlearn::{AsOf, Engine, LoadMode, Patient, Scrub, StayRefusal, StoredLoad};
 
 use crate::arriving::Arrival;
+use crate::returning::{Barred, Bars, Returned, with_permanent_system};
 use crate::work::spawn_blocking;
 use crate::{Error, Site};
 
@@ -18,9 +19,6 @@ const SCRUB_BYTES_PER_SECOND: u64 = 256 << 10;
 const SCRUB_PAUSE_MIN: Duration = Duration::from_secs(2);
 /// How long the reply to a stay's erasure waits for its patient's new checksum.
 const REWRITE_PATIENCE: Duration = Duration::from_secs(5);
-
-/// For each patient, what becomes their [`Patient::barred`].
-type Barred = BTreeMap<Pseudonym, BTreeSet<String>>;
 
 /// What became of the rows of a load.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -41,6 +39,8 @@ pub struct LoadCounts {
     pub stays_duplicated: Vec<u64>,
     /// The id of each stay that another patient seems to have too, with that of the copy.
     pub copies: Vec<[Pseudonym; 2]>,
+    /// The stays that were not kept out, although they match one that is erased under a linked id.
+    pub returned: Vec<Returned>,
     /// Stored values that a load of whole stays took out.
     pub values_removed: u64,
     /// The first row, counted from 1, of each whole stay that was refused.
@@ -123,7 +123,11 @@ impl Site {
             true => Some(self.whole_stays_turn.lock().await),
             false => None,
         };
-        let (revivals, barred) = self.bar(&pseudonyms, &batch.stays, false).await?;
+        let Bars {
+            revivals,
+            barred,
+            returned,
+        } = self.bar(&pseudonyms, &batch.stays, false).await?;
         let copies = self.second_copies(&pseudonyms, &batch.stays, &revivals, false);
         let copies = copies.await?;
         let (mut kept_out, mut refused, mut duplicated) = (0, Vec::new(), BTreeSet::new());
@@ -150,6 +154,7 @@ impl Site {
         let loaded = self.store(patients, barred, LoadMode::Rows, as_of).await?;
         let mut counts = LoadCounts::of(&loaded, sent, &stay_rows);
         counts.suppressed += kept_out;
+        counts.returned = returned;
         for (pseudonym, stay, _) in loaded.left_out {
             counts.stays_left_out.push(stay_rows[&pseudonym][stay].0);
         }
@@ -185,13 +190,14 @@ impl Site {
         // Encounters are compared within a system, however its name was spelt.
         let systems = self.known_systems();
         for stay in &mut batch.stays {
-            if let (Some(system), value) = systems.key(&stay.patient) {
-                stay.patient = PatientId::new(format!("{system}|{value}"))
-                    .expect("neither a system's name nor a value is too long for its part");
-            }
+            stay.patient = with_permanent_system(&systems, &stay.patient);
         }
         let _turn = self.whole_stays_turn.lock().await;
-        let (revivals, barred) = self.bar(&pseudonyms, &batch.stays, true).await?;
+        let Bars {
+            revivals,
+            barred,
+            returned,
+        } = self.bar(&pseudonyms, &batch.stays, true).await?;
         let copies = self.second_copies(&pseudonyms, &batch.stays, &revivals, true);
         let copies = copies.await?;
         let mut kept_out = 0;
@@ -247,6 +253,7 @@ impl Site {
             .await?;
         let mut counts = LoadCounts::of(&loaded, sent, &places);
         counts.suppressed += kept_out;
+        counts.returned = returned;
         for (pseudonym, stay, refusal) in loaded.refused {
             let (row, records) = places[&pseudonym][stay];
             counts.refused.push(row);
@@ -268,28 +275,6 @@ impl Site {
         counts.outdated.sort_unstable();
         counts.under_another_patient = under_another_patient;
         Ok(counts)
-    }
-
-    /// Says of each stay whether it is kept out, as one that was erased under another name. If its patient is
-    /// missing, it may be a copy that the erasure had spared, so it is only barred, for the engine to judge.
-    async fn bar(
-        &self,
-        patients: &[Pseudonym],
-        stays: &[Stay],
-        are_whole: bool,
-    ) -> Result<(Vec<bool>, Barred), Error> {
-        let mut revivals = self.would_revive(patients, stays, are_whole).await?;
-        let mut barred = Barred::new();
-        if revivals.contains(&true) {
-            let missing = self.missing().await?;
-            for (revives, (patient, stay)) in revivals.iter_mut().zip(patients.iter().zip(stays)) {
-                if missing.contains(patient) && std::mem::take(revives) {
-                    let encounters = barred.entry(*patient).or_default();
-                    encounters.insert(stay.encounter.clone());
-                }
-            }
-        }
-        Ok((revivals, barred))
     }
 
     /// The patients of whom the site lacks a row or a correction that it acknowledged, or cannot

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use tamsin_protocol::{ErasureOrder, Pseudonym};
 use tamsin_records::{Encounter, PatientId, Stay};
-use tamsin_unlearn::{Aliases, NamedStay, Secret, StoredStay};
+use tamsin_unlearn::{Aliases, ErasedNamesake, NamedStay, Secret, StoredStay};
 
 use crate::work::read_records;
 use crate::{Error, Site};
@@ -103,14 +103,11 @@ impl Site {
         if encounters.is_empty() {
             return Ok(concerned);
         }
-        let name = |(patient, encounter)| Stay {
-            patient,
-            encounter,
-            admitted: None,
-            rows: Vec::new(),
-        };
+        let name = |(patient, encounter)| Stay::named(patient, encounter);
         let stays = Vec::from_iter(zip(ids, encounters).map(name));
-        let mut barred = self.would_revive(patients, &stays, false).await?;
+        let erased = self.erased_namesakes(patients, &stays, false).await?;
+        let is_new = |erased: Option<ErasedNamesake>| erased.is_some_and(|it| !it.is_known);
+        let mut barred = Vec::from_iter(erased.into_iter().map(is_new));
         let (engine, patients) = (Arc::clone(&self.engine), patients.to_vec());
         let look = move || {
             let places = (0..stays.len()).filter(|&place| concerned[place]);
@@ -124,20 +121,20 @@ impl Site {
         read_records(look).await?
     }
 
-    /// For each stay, whether storing it would bring back one that was erased under another name: by a
+    /// For each stay, the one that it may be a copy of and that was erased under another name: by a
     /// predecessor, under another id of its patient, or under a rewritten id of its encounter.
     ///
     /// Two charts of one person may each have a stay `1`. So another chart's stay counts only if the id is
     /// distinctive, or if the stays `are_whole`, whose ids are unique within their identifier system.
-    pub(crate) async fn would_revive(
+    pub(crate) async fn erased_namesakes(
         &self,
         patients: &[Pseudonym],
         stays: &[Stay],
         are_whole: bool,
-    ) -> Result<Vec<bool>, Error> {
-        // A site that has yet to catch up does not know its erased stays. The question waits for that.
-        if self.ensure_caught_up().await.is_ok() && !self.engine.has_erased_stays() {
-            return Ok(vec![false; stays.len()]);
+    ) -> Result<Vec<Option<ErasedNamesake>>, Error> {
+        // The question waits until the site has caught up.
+        if !self.may_have_erased_stays().await {
+            return Ok(vec![None; stays.len()]);
         }
         let distinct = Vec::from_iter(BTreeSet::from_iter(patients.iter().copied()));
         let persons = self.namesakes(&distinct).await?;
@@ -161,6 +158,11 @@ impl Site {
         };
         let named = Vec::from_iter(zip(patients, stays).map(name));
         let engine = Arc::clone(&self.engine);
-        Ok(read_records(move || engine.would_revive(&named)).await??)
+        Ok(read_records(move || engine.erased_namesakes(&named)).await??)
+    }
+
+    /// A site that has yet to catch up does not know its erased stays.
+    pub async fn may_have_erased_stays(&self) -> bool {
+        self.ensure_caught_up().await.is_err() || self.engine.has_erased_stays()
     }
 }

@@ -118,17 +118,24 @@ impl Chart {
             .map(|(_, rows)| rows.as_slice())
     }
 
-    /// The rows for training and the [given up](History::given_up) ones, if there are any of those.
-    /// A chart that `is_withheld` has none for training.
+    /// Whether any of the rows are among those that a `history` has [given up](History::given_up).
+    pub(crate) fn has_rows_given_up_in(&self, history: &History) -> bool {
+        let mut hours = history.given_up.iter();
+        hours.any(|&(encounter, hour)| self.row(encounter, hour).is_some())
+    }
+
+    /// The rows for training, and those that are [given up](History::given_up) or [set aside](History::set_aside),
+    /// if there are any of those. A chart that `is_withheld` has none for training.
     pub(crate) fn split(&self, is_withheld: bool) -> Option<[Self; 2]> {
-        if self.history.given_up.is_empty() && !is_withheld {
+        if self.history.given_up.is_empty() && self.history.set_aside.is_empty() && !is_withheld {
             return None;
         }
         let mut parts = <[Self; 2]>::default();
         for (&encounter, rows) in &self.stays {
+            let is_apart = is_withheld || self.history.set_aside.contains(&encounter);
             for row in rows {
                 let is_given_up = self.history.given_up.contains(&(encounter, row.hour));
-                parts[usize::from(is_given_up || is_withheld)].merge(encounter, &[*row]);
+                parts[usize::from(is_given_up || is_apart)].merge(encounter, &[*row]);
             }
         }
         Some(parts)

@@ -90,14 +90,23 @@ impl Store {
         Ok(frames)
     }
 
-    /// Whether a frame that is still wanted has the stay, or cannot be read.
-    pub fn may_have_stay(&self, stay: Pseudonym) -> bool {
-        let patients = self.index.read().patients_of_stay(stay);
-        patients
-            .into_iter()
-            .any(|patient| match self.read_with_rivals(patient) {
-                Ok(frames) => frames.iter().any(|frame| frame.stay_ids().contains(&stay)),
-                Err(_) => true,
-            })
+    /// Those of `stays` that a frame has which is still wanted, or whose frame cannot be read. Each patient's
+    /// frames are read once.
+    pub fn stays_left_of(&self, stays: impl IntoIterator<Item = Pseudonym>) -> BTreeSet<Pseudonym> {
+        let stays = Vec::from_iter(BTreeSet::from_iter(stays));
+        let mut left = BTreeSet::new();
+        for of_one in stays.chunk_by(|one, next| one.patient_range() == next.patient_range()) {
+            let patients = self.index.read().patients_of_stay(of_one[0]);
+            for patient in patients {
+                let Ok(frames) = self.read_with_rivals(patient) else {
+                    left.extend(of_one);
+                    continue;
+                };
+                for held in frames.iter().map(Frame::stay_ids) {
+                    left.extend(of_one.iter().filter(|stay| held.contains(stay)));
+                }
+            }
+        }
+        left
     }
 }

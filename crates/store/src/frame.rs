@@ -30,7 +30,7 @@ pub struct Summary {
     pub fingerprint: u128,
     /// How many of those there are. Training passes over a patient who has none left.
     pub rows: u32,
-    /// The same with the rows that were given up, which training leaves out.
+    /// The same with the rows that were given up or set aside, which training leaves out.
     pub rows_held: u32,
     /// It depends on the order of past loads, so training must never read it.
     pub holding: Holding,
@@ -76,7 +76,8 @@ impl Frame {
         let body = trained.encode();
         let mut holding = notes.0.clone();
         holding.predates_marks = false;
-        holding.has_given_up_rows = trained.rows() < chart.rows() && !holding.is_withheld();
+        holding.has_given_up_rows =
+            chart.has_rows_given_up_in(&chart.history) && !holding.is_withheld();
         let (magic, notes) = Notes::encode(&holding, &notes.1, chart, given_up);
         let summary = Summary {
             fingerprint: fingerprint(secret, pseudonym, &body),
@@ -124,7 +125,7 @@ impl Frame {
             ..self.chart()
         };
         chart.history.is_unexplained = self.summary.is_unexplained;
-        if self.summary.holding.has_given_up_rows {
+        if self.summary.holding.has_given_up_rows && chart.history.set_aside.is_empty() {
             chart.history.given_up = given_up.hours().collect();
         }
         for (&encounter, rows) in &given_up.stays {
@@ -182,8 +183,11 @@ impl Frame {
             && claimed == fingerprint(secret, pseudonym, body);
         let mut unread = notes;
         let (given_up, format) = intact.then(|| Notes::take_given_up(magic, &mut unread))??;
-        let (mut holding, likenesses, ages) = Notes::take_for_index(format, &mut unread).ok()?;
-        holding.has_given_up_rows = given_up.rows() > 0 && !holding.is_withheld();
+        let (mut holding, likenesses, ages) = Notes::take_for_index(format, &mut &*unread).ok()?;
+        holding.has_given_up_rows = given_up.rows() > 0 && !holding.is_withheld() && {
+            let history = Notes::decode(format, unread).ok()?.history;
+            history.set_aside.is_empty() || given_up.has_rows_given_up_in(&history)
+        };
         let summary = Summary {
             fingerprint: claimed,
             rows,

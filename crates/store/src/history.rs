@@ -99,6 +99,10 @@ pub struct History {
     /// [`Frame`](crate::Frame) keeps their rows apart from those that training reads.
     #[serde(skip)]
     pub given_up: BTreeSet<(u128, u32)>,
+    /// The stays that wait in a draft, because they may be erased ones under another id of the patient. Their
+    /// rows are kept apart likewise. Beside the hours that were given up, training depends only on this.
+    #[serde(skip)]
+    pub set_aside: BTreeSet<u128>,
     /// Whether only a release that took padded and rewritten ids has been sent the patient. No erasure
     /// may ever name the id that the records are stored under.
     #[serde(skip)]
@@ -186,7 +190,9 @@ impl History {
             names,
             disputes,
             given_up,
+            set_aside,
         } = self;
+        set_aside.remove(&encounter);
         given_up.retain(|&(stay, _)| stay != encounter);
         versions.retain(|&(stay, _), _| stay != encounter);
         unvouched.retain(|&(stay, _)| stay != encounter);

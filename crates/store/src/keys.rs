@@ -2,7 +2,7 @@
 
 use tamsin_protocol::holding::RowHash;
 use tamsin_protocol::{Digest, Pseudonym};
-use tamsin_records::{Day, Encounter, Row, Stay};
+use tamsin_records::{Day, Encounter, PatientId, Row, Stay};
 
 use crate::dates::date_key;
 
@@ -52,12 +52,12 @@ impl Secret {
     /// of its own, since two servers may give out the same id. The stay's patient must be spelt
     /// with the permanent name of its system.
     pub fn visit(&self, stay: &Stay) -> u128 {
-        self.visit_spelt(stay, Encounter::of(&stay.encounter).as_str())
+        self.visit_of(&stay.patient, Encounter::of(&stay.encounter).as_str())
     }
 
     /// The same for one spelling of the encounter's id. Earlier releases hashed its padding too.
-    pub fn visit_spelt(&self, stay: &Stay, encounter: &str) -> u128 {
-        let system = stay.patient.split().0.unwrap_or_default();
+    pub fn visit_of(&self, patient: &PatientId, encounter: &str) -> u128 {
+        let system = patient.split().0.unwrap_or_default();
         self.short_hash("visit", &[system.as_bytes(), encounter.as_bytes()])
     }
 

@@ -3,7 +3,8 @@
 //! ```text
 //! TRU5: all that TRF5 has, of a patient whom no load has named since a frame of the first format
 //! TRF5: the rows that were given up | all that TRF3 has | the rest of the history | the stated times of
-//!       labels, which the first frames of this format lack
+//!       labels, which the first frames of this format lack | if any stay is set aside: those stays, whose
+//!       rows lie among the given up ones, and the hours that really were given up
 //! TRU3: all that TRG3 has, of a patient whom no load has named since a frame of the first format
 //! TRG3: the rows that were given up | all that TRF3 has
 //! TRF3: holding | ancestors | likenesses | ages | corrections | history
@@ -87,7 +88,10 @@ impl Notes {
             true => UNEXPLAINED_MAGIC,
             false => MAGIC,
         };
-        let bytes = postcard::to_stdvec(&(given_up, notes));
+        let bytes = match history.set_aside.is_empty() {
+            true => postcard::to_stdvec(&(given_up, notes)),
+            false => postcard::to_stdvec(&(given_up, notes, &history.set_aside, &history.given_up)),
+        };
         (magic, bytes.expect("notes are plain data"))
     }
 
@@ -154,7 +158,10 @@ impl Notes {
                     rest,
                 ) = postcard::take_from_bytes(rest)?;
                 if !rest.is_empty() {
-                    history.labelled_ms = postcard::from_bytes(rest)?;
+                    (history.labelled_ms, rest) = postcard::take_from_bytes(rest)?;
+                }
+                if !rest.is_empty() {
+                    (history.set_aside, history.given_up) = postcard::from_bytes(rest)?;
                 }
             } else if !rest.is_empty() {
                 history.unordered_rows = postcard::from_bytes(rest)?;

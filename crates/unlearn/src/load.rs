@@ -515,6 +515,7 @@ impl Loader {
         let is_erased =
             |row: &RowHash| keys.is_erased(row.stay) || keys.is_erased(date_key(row.stay));
         stored.disputed.retain(|row| !is_erased(row));
+        resources.stays_aside.apply(pseudonym, &mut chart);
 
         let (after, write_off) = (chart.hashes(secret), mode == LoadMode::WriteOff);
         match (as_of.values_ms, mode.sent()) {

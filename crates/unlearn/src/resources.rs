@@ -9,6 +9,7 @@ use tamsin_store::{RunsSinceBoot, Secret, Store};
 
 use crate::aliases::NamedAliases;
 use crate::checkpoint::store::CheckpointStore;
+use crate::stays_aside::StaysAside;
 
 /// What all of an engine's threads work with.
 pub(crate) struct Resources {
@@ -16,6 +17,7 @@ pub(crate) struct Resources {
     pub secret: Secret,
     pub former_secrets: Vec<Secret>,
     pub named_aliases: NamedAliases,
+    pub stays_aside: StaysAside,
     pub runs_since_boot: RwLock<RunsSinceBoot>,
     pub contribute: bool,
     pub members_needed: f64,

@@ -74,19 +74,20 @@ impl Resources {
         ))
     }
 
-    /// Whether the encounter `id` is erased in a way that [`StayKeys`] does not know of: by a hospital
-    /// that this one succeeds, under one of the patient's `other_ids`, or with other capitals or zeros.
-    pub fn is_erased_otherwise(
+    /// Under whom the encounter `id` is erased in a way that [`StayKeys`] does not know of: by a hospital that
+    /// this one succeeds, under one of the patient's `other_ids`, or with other capitals or zeros. Also says
+    /// whether only such a hospital has erased it there.
+    pub fn erased_otherwise(
         &self,
         patient: Pseudonym,
         other_ids: &[Pseudonym],
         id: &str,
-    ) -> bool {
+    ) -> Option<(Pseudonym, bool)> {
         let encounter = Encounter::of(id);
-        let is_erased_under = |&holder: &Pseudonym| {
+        let erased_under = |&holder: &Pseudonym| {
             let erased = self.store.erased_stays_of(holder);
             if erased.is_empty() {
-                return false;
+                return None;
             }
             let is_erased = |secret: &Secret, spelling: &str| {
                 erased.contains(&holder.stay(secret.encounter(holder, spelling)))
@@ -104,13 +105,14 @@ impl Resources {
                     || is_erased_rewritten(secret)
                     || encounter.paddings().any(|other| is_erased(secret, &other))
             };
-            self.former_secrets.iter().any(is_erased_at_all)
-                || match holder == patient {
-                    true => is_erased_rewritten(&self.secret),
-                    false => is_erased_at_all(&self.secret),
-                }
+            let is_own = match holder == patient {
+                true => is_erased_rewritten(&self.secret),
+                false => is_erased_at_all(&self.secret),
+            };
+            (is_own || self.former_secrets.iter().any(is_erased_at_all))
+                .then_some((holder, !is_own))
         };
-        [patient].iter().chain(other_ids).any(is_erased_under)
+        [patient].iter().chain(other_ids).find_map(erased_under)
     }
 }
 

@@ -4,7 +4,7 @@
 //! the old one is wiped, so no crash can cost the patient's other stays.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::iter::once;
+use std::iter::zip;
 
 use tamsin_protocol::{Holding, Pseudonym};
 use tamsin_records::{Day, Encounter, Stay};
@@ -76,6 +76,12 @@ impl StoredStay {
 }
 
 impl Resources {
+    /// The id that a load gives a stay which the patient does not have yet.
+    pub(crate) fn new_stay(&self, patient: Pseudonym, encounter: &str) -> Pseudonym {
+        let bare = Encounter::of(encounter).as_str();
+        patient.stay(self.secret.encounter(patient, bare))
+    }
+
     pub(crate) fn is_stay_left(&self, stay: Pseudonym) -> bool {
         let index = self.store.index.read();
         !index.erased_stays.contains(&stay) && !index.patients_of_stay(stay).is_empty()
@@ -108,13 +114,43 @@ pub struct NamedStay {
     pub encounter: String,
 }
 
-impl NamedStay {
-    /// Whether it was erased under another name. A copy that the site has already is not affected, since
-    /// the office may have erased the other as the wrong one of two.
-    pub(crate) fn would_revive(&self, resources: &Resources) -> Result<bool, Error> {
-        let (patient, id) = (self.patient, &self.encounter);
-        Ok(resources.is_erased_otherwise(patient, &self.other_ids, id)
-            && StoredStay::find(resources, once((patient, id.as_str())))?[0].is_empty())
+/// An erased stay that a [`NamedStay`] may be, although it has another id.
+#[derive(Clone, Copy)]
+pub struct ErasedNamesake {
+    /// Under which of the person's ids it was erased.
+    pub patient: Pseudonym,
+    /// Whether a hospital erased it that this one succeeds.
+    pub is_predecessors: bool,
+    /// The id that the named stay has, or would have once it is stored.
+    pub copy: Pseudonym,
+    /// Whether the site has that copy, or has erased it too.
+    pub is_known: bool,
+}
+
+impl ErasedNamesake {
+    /// For each of `stays`, the stay that was erased under another name. Each patient's records are read once.
+    pub(crate) fn find(
+        resources: &Resources,
+        stays: &[NamedStay],
+    ) -> Result<Vec<Option<Self>>, Error> {
+        let erased = |stay: &NamedStay| {
+            resources.erased_otherwise(stay.patient, &stay.other_ids, &stay.encounter)
+        };
+        let erased = Vec::from_iter(stays.iter().map(erased));
+        let concerned = zip(stays, &erased).filter(|(_, erased)| erased.is_some());
+        let names = concerned.map(|(stay, _)| (stay.patient, stay.encounter.as_str()));
+        let mut copies = StoredStay::find(resources, names)?.into_iter();
+        let describe = |(stay, erased): (&NamedStay, Option<_>)| {
+            let (patient, is_predecessors) = erased?;
+            let known = copies.next()?.first().map(|copy| copy.id);
+            Some(Self {
+                patient,
+                is_predecessors,
+                copy: known.unwrap_or_else(|| resources.new_stay(stay.patient, &stay.encounter)),
+                is_known: known.is_some(),
+            })
+        };
+        Ok(zip(stays, erased).map(describe).collect())
     }
 }
 
@@ -203,13 +239,11 @@ impl Removal {
         let store = &resources.store;
         // It may have been merged before the stays were suppressed, and be a patient's first frame.
         loader.await_portion();
-        let (present, mut removed): (Vec<_>, Vec<_>) = stays
-            .into_iter()
-            .partition(|&stay| store.may_have_stay(stay));
+        let present = store.stays_left_of(stays.iter().copied());
         let patients_of = |&stay: &Pseudonym| store.index.read().patients_of_stay(stay);
-        let (readable, unreadable): (BTreeSet<_>, BTreeSet<_>) = present
-            .iter()
-            .flat_map(patients_of)
+        let patients = BTreeSet::from_iter(present.iter().flat_map(patients_of));
+        let (readable, unreadable): (BTreeSet<_>, BTreeSet<_>) = patients
+            .into_iter()
             .partition(|&patient| store.read_with_rivals(patient).is_ok());
         // A frame that cannot be read fails its load, which must not hold up the others.
         let alone = unreadable
@@ -228,11 +262,8 @@ impl Removal {
                 Err(failure) => error = Some(failure),
             }
         }
-        removed.extend(
-            present
-                .into_iter()
-                .filter(|&stay| !store.may_have_stay(stay)),
-        );
+        let (left, mut removed) = (store.stays_left_of(present), stays);
+        removed.retain(|stay| !left.contains(stay));
         (Self { removed, error }, holdings)
     }
 }

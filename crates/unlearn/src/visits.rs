@@ -50,7 +50,7 @@ impl Visits {
             }
             let visit = secret.visit(stay);
             let mut is_taken = false;
-            for spelt in [visit, secret.visit_spelt(stay, &stay.encounter)] {
+            for spelt in [visit, secret.visit_of(&stay.patient, &stay.encounter)] {
                 if let Some(&owner) = owners.get(&spelt).filter(|owner| *owner != pseudonym) {
                     is_taken |= stored_visits(store.read(owner)?).contains(&spelt);
                 }

@@ -24,6 +24,7 @@ use crate::extract::{Check, Object, Params, Who, limit_ids};
 use crate::own_hospital::{is_limited, require_own_ids};
 use crate::problem::Result;
 use crate::review::link_draft_id;
+use crate::workflows::returned_stays;
 
 const BIRTH_DATE_BYTES_MAX: usize = 128;
 
@@ -69,12 +70,13 @@ pub async fn assert_charts(
     app.site.ensure_spellings_are_known().await?;
     link_spellings(&app, who, may_erase, &ids).await?;
     app.site.note_use(&ids).await?;
-    let event = Event::new(Action::Linked, who).about(pseudonyms);
+    let event = Event::new(Action::Linked, who).about(pseudonyms.clone());
     app.office.record_if_room(event).await?;
     let linked = app
         .site
         .assert_charts(who, is_limited(&caller), &assertions)
         .await?;
+    returned_stays::after_links(&app, &pseudonyms).await?;
 
     let waiting = [&linked.waiting[..], &linked.doubtful].concat();
     if !waiting.is_empty() {

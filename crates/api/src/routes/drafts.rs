@@ -26,7 +26,7 @@ use crate::grounds::Reasons;
 use crate::lane::ITEM_BYTES;
 use crate::problem::{Refusal, Result};
 use crate::review::{Names, Review, fingerprint, link_draft_id, link_position};
-use crate::workflows::{due_stays, follower};
+use crate::workflows::{due_stays, follower, returned_stays};
 use crate::{askers, reach};
 
 /// Another hospital can cause a draft here, and the hub does not announce it.
@@ -276,6 +276,7 @@ async fn approve_list(
         }
         shown.confirm(id, list.patients.all(), &review.patients())?;
         let reach = reach::counted_again(app, id, &list).await?;
+        returned_stays::note_names(app, who, list.patients.asked()).await?;
         app.office.approve_list(id, who, review.patients(), reach)?;
     } else if list.patients.asked() == list.patients.all()
         && shown
@@ -519,6 +520,8 @@ async fn cancel_list(app: &App, who: &str, id: &str, shown: Shown) -> Result<()>
     app.office.sync().await?;
     outcome?;
     due_stays::withdraw_if_suspended(app).await?;
+    // If this fails, the site tries again by itself.
+    _ = returned_stays::settle(app).await;
     app.office.ensure_whole().await?;
     let witnessed = tokio::time::timeout(WITNESS_PATIENCE, follower::witness(app)).await;
     match witnessed.map_err(|_| uncompared())? {

@@ -26,6 +26,7 @@ use crate::extract::{Check, Object, Params, Who, limit_ids};
 use crate::own_hospital::{is_limited, require_own_ids};
 use crate::problem::{Refusal, Result};
 use crate::review::{Review, fingerprint, link_draft_id};
+use crate::workflows::returned_stays;
 
 /// The leader does nothing else while it takes a call, and these links need not be made together.
 const SPELLINGS_A_CALL: usize = 10_000;
@@ -76,7 +77,9 @@ pub async fn link(
         is_limited: is_limited(&caller),
         ids: &ids,
     };
-    Ok(Json(make(&app, sender, &persons, options).await?).into_response())
+    let reply = make(&app, sender, &persons, options).await?;
+    returned_stays::after_links(&app, &pseudonyms(&persons)).await?;
+    Ok(Json(reply).into_response())
 }
 
 /// In whose name links are made.

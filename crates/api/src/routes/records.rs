@@ -25,6 +25,7 @@ use crate::own_hospital::require_own_ids;
 use crate::pools;
 use crate::problem::{Refusal, Result};
 use crate::schemas::Table;
+use crate::workflows::returned_stays;
 
 /// How far a source's clock may be ahead of the site's.
 pub(super) const CLOCK_SLACK_MS: u64 = 5 * 60 * 1000;
@@ -206,23 +207,33 @@ async fn store(
     }
     let ((batch, pseudonyms), office) = (load, app.office.clone());
     let patient_rows = Vec::from_iter(std::iter::zip(pseudonyms.clone(), batch.first_rows()));
+    let latecomers = returned_stays::before_load(
+        &app,
+        &caller.name,
+        &pseudonyms,
+        &batch.stays,
+        mode.is_whole(),
+    )
+    .await?;
     let loaded = pools::finish(async move {
-        let _dates = match has_dates {
+        let dates = match has_dates {
             true => Some(app.retention.dates.read().await),
             false => None,
         };
-        match mode.is_whole() {
+        let loaded = match mode.is_whole() {
             true => {
                 app.site
                     .load_whole(batch, pseudonyms, series, mode, as_of)
                     .await
             }
             false => app.site.load(batch, pseudonyms, as_of).await,
-        }
+        };
+        drop(dates);
+        let loaded = loaded.map_err(|error| with_row(error, &patient_rows))?;
+        returned_stays::after_load(&app, &latecomers, &loaded.returned).await?;
+        Ok::<_, Refusal>(loaded)
     });
-    let loaded = loaded
-        .await
-        .map_err(|error| with_row(error, &patient_rows))?;
+    let loaded = loaded.await?;
     if !loaded.copies.is_empty() {
         office.note_duplicates(&caller.name, &loaded.copies);
         office.sync().await?;

@@ -27,7 +27,7 @@ use crate::review::fingerprint;
 use crate::workflows::due_stays::{
     Judgement, due_stays, limit_in_force, old_stays, today, waiting_batches,
 };
-use crate::workflows::follower;
+use crate::workflows::{follower, returned_stays};
 
 /// Rewriting this many patients' records holds up other erasures at the site only briefly.
 const BATCH_STAYS_MAX: usize = 2_000;
@@ -290,6 +290,7 @@ async fn erase_old_stays(app: &App) -> Result<Option<String>> {
             app.office.needs_approval(&limit.set_by, &all)
         };
         let options = Options::waiting_for(shapes::State::Accepted).draft_only(draft_only);
+        returned_stays::note_names(app, &limit.set_by, &batch).await?;
         let outcome = ask_by_id(app, &limit.set_by, reference, batch.clone(), None, options).await;
         drop(judgement);
         match outcome {

@@ -37,7 +37,13 @@ pub async fn erase_stays(
     Object(request, _room): Object<EraseStays>,
 ) -> Result<Response> {
     let options = options.draft_only(request.draft_only);
+    let sent = request.stays.clone();
     let (stays, reference) = find(&app, &caller.name, request).await?;
+    let patients = check_ids(sent.iter().map(|stay| stay.patient_id.clone()).collect())?;
+    let named = itertools::izip!(&stays, &patients, &sent);
+    let named = named.map(|(copies, patient, sent)| (copies[0].id, patient, &*sent.encounter_id));
+    app.office
+        .note_stay_names(&caller.name, app.site.name_stays(named));
     let ids = ids_of(&stays);
     let statuses = ask_by_id(&app, &caller.name, reference, ids, None, options).await?;
     Ok(accepted(statuses).await)

@@ -3,4 +3,5 @@
 pub mod due_stays;
 pub mod follower;
 pub mod gate;
+pub mod returned_stays;
 pub mod room;

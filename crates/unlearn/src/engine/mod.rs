@@ -1,5 +1,6 @@
 //! The handle through which a site stores, trains and erases.
 
+mod copies;
 mod inbox;
 mod runner;
 mod sample;
@@ -26,7 +27,7 @@ use crate::scheduler::{CandidateSample, Scheduler};
 use crate::settings::Settings;
 use crate::spellings::StayKeys;
 use crate::status::{ChainEntry, Status};
-use crate::stays::{NamedStay, OldStays, Removal, StoredStay, backdated};
+use crate::stays::{OldStays, Removal, StoredStay, backdated};
 use crate::train::lineages::TrainingPlans;
 use crate::training_plan::TrainingPlan;
 use crate::unique_ids::Clash;
@@ -205,15 +206,6 @@ impl Engine {
     /// The same for one patient.
     pub fn has_erased_stay_of(&self, patient: Pseudonym) -> bool {
         !self.resources.store.erased_stays_of(patient).is_empty()
-    }
-
-    /// For each stay, whether it is new to the site, and was erased under another name. A load by itself
-    /// keeps out only what this site has erased under the same patient and encounter.
-    pub fn would_revive(&self, stays: &[NamedStay]) -> Result<Vec<bool>, Error> {
-        let stays = stays.iter();
-        stays
-            .map(|stay| stay.would_revive(&self.resources))
-            .collect()
     }
 
     /// The ids of the stored stays to which a load may give an earlier date of admission, or their first.

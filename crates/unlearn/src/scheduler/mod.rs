@@ -129,6 +129,7 @@ impl Scheduler {
             site,
             secret,
             named_aliases: Default::default(),
+            stays_aside: Default::default(),
             runs_since_boot: Default::default(),
             former_secrets: Vec::from_iter(settings.former_secrets.iter().copied().map(Secret)),
             store,

@@ -8,7 +8,7 @@
 //! A member that is handed over serves from memory meanwhile, and the contribution names the stay as reprieved.
 //! The patient's shards pause for the second step, so that they are nearly always trained only once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tamsin_protocol::{Holding, Pseudonym};
@@ -88,11 +88,10 @@ impl Scheduler {
     pub(super) fn look_for_attested_stays(&mut self, attested: &[Pseudonym]) {
         self.resources.suppress_stays(attested);
         let stays = attested.iter().copied().filter(|id| id.is_stay());
-        let (present, absent): (Vec<_>, Vec<_>) = stays
-            .filter(|&stay| self.stays.looked_for.insert(stay))
-            .partition(|&stay| self.resources.store.may_have_stay(stay));
+        let stays = BTreeSet::from_iter(stays.filter(|&stay| self.stays.looked_for.insert(stay)));
+        let present = self.resources.store.stays_left_of(stays.iter().copied());
+        self.recovered.drop_tainted(&(&stays - &present));
         self.strays.extend(present);
-        self.recovered.drop_tainted(&absent.into_iter().collect());
     }
 
     /// Takes the new stays out of a `batch`, and their patients out of the lineages.

@@ -1,0 +1,164 @@
+//! Erased stays that may have come again under another id of their patient.
+//!
+//! The trail has the *name* of each stay that was to be erased, which is a hash of its encounter's id alone. It
+//! also has each *latecomer*: a stay of the same name that was stored later, under another patient. If those two
+//! patients turn out to be one, the latecomer gets a draft. A copy that was there first gets none, since the office
+//! may have erased the other as the wrong one of the two.
+//!
+//! A name is written like a stay's id: the first bytes of its stay's patient, and then the hash.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use tamsin_client::shapes::{Action, Event};
+use tamsin_protocol::Pseudonym;
+use tamsin_tables::{Scratch, Set};
+
+use crate::duplicates::is_drafted_by_site;
+use crate::replicas::Urgency;
+use crate::{ListStage, Office, lock};
+
+const REFERENCE: &str = "Copy of an erased stay under a linked id of its patient";
+/// If more patients have such stays at once, they share one draft.
+const DRAFTS_MAX: usize = 100;
+
+/// The stays that were to be erased, in the order of their names. A clone is cheap, and does not change.
+#[derive(Clone, Default)]
+pub struct StayNames(Set<Pseudonym>);
+
+impl StayNames {
+    /// The stays with this name under `patient`.
+    pub fn stays(&self, patient: Pseudonym, name: Pseudonym) -> impl Iterator<Item = Pseudonym> {
+        self.within(patient.patient_and_stays(), name)
+    }
+
+    /// Whether this name is that of another patient's stay too.
+    pub fn is_shared(&self, name: Pseudonym) -> bool {
+        let mut stays = self.within(Pseudonym([0; 16])..=Pseudonym([u8::MAX; 16]), name);
+        stays.any(|stay| !name.patient_range().contains(&stay))
+    }
+
+    /// Whether the trail has no name at all.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    fn within(
+        &self,
+        ids: RangeInclusive<Pseudonym>,
+        name: Pseudonym,
+    ) -> impl Iterator<Item = Pseudonym> {
+        let rows = ids.start().filed_under(name)..=ids.end().filed_under(name);
+        self.0.range(rows).map(Pseudonym::unfiled)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct ReturnedStays {
+    names: StayNames,
+    /// Each latecomer that has had no draft, with its names.
+    latecomers: BTreeMap<Pseudonym, BTreeSet<Pseudonym>>,
+    /// The id of each stay's draft.
+    drafts: BTreeMap<Pseudonym, String>,
+}
+
+impl ReturnedStays {
+    pub fn on(scratch: &Scratch) -> Self {
+        Self {
+            names: StayNames(Set::on(scratch)),
+            ..Self::default()
+        }
+    }
+
+    pub fn apply(&mut self, event: &Event) {
+        let pairs = event.pseudonyms.as_chunks().0.iter();
+        match (event.action, &event.draft) {
+            (Action::StaysNamed, _) => {
+                (self.names.0).extend(pairs.map(|&[stay, name]| stay.filed_under(name)))
+            }
+            (Action::ErasedEncountersSent, _) => {
+                for &[stay, name] in pairs.filter(|[stay, _]| !self.drafts.contains_key(stay)) {
+                    self.latecomers.entry(stay).or_default().insert(name);
+                }
+            }
+            (Action::DraftOpened, Some(draft)) if is_drafted_by_site(event, REFERENCE) => {
+                for &stay in &event.pseudonyms {
+                    self.latecomers.remove(&stay);
+                    self.drafts.insert(stay, draft.clone());
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+/// What these note is durable after [`sync`](Self::sync).
+impl Office {
+    /// Notes the names of stays that `who` wants erased, unless they are known.
+    pub fn note_stay_names(&self, who: &str, mut pairs: Vec<[Pseudonym; 2]>) {
+        let mut register = lock(&self.register);
+        let known = &register.returned_stays.names.0;
+        pairs.retain(|&[stay, name]| !known.contains(&stay.filed_under(name)));
+        if let Some(event) = of_pairs(Action::StaysNamed, who, pairs) {
+            self.append(&mut register, event, Urgency::Awaited);
+        }
+    }
+
+    /// The names that were noted so far.
+    pub fn stay_names(&self) -> StayNames {
+        lock(&self.register).returned_stays.names.clone()
+    }
+
+    /// Notes that a load of `who` is about to store these latecomers, each with a name.
+    pub fn note_latecomers(&self, who: &str, pairs: Vec<[Pseudonym; 2]>) {
+        if let Some(event) = of_pairs(Action::ErasedEncountersSent, who, pairs) {
+            self.append(&mut lock(&self.register), event, Urgency::Awaited);
+        }
+    }
+
+    /// How many latecomers have had no draft.
+    pub fn latecomer_count(&self) -> usize {
+        lock(&self.register).returned_stays.latecomers.len()
+    }
+
+    /// Those of them whose ids lie in a range, each with its names.
+    pub fn latecomers(
+        &self,
+        ids: RangeInclusive<Pseudonym>,
+    ) -> Vec<(Pseudonym, BTreeSet<Pseudonym>)> {
+        let register = lock(&self.register);
+        let within = register.returned_stays.latecomers.range(ids);
+        within.map(|(&stay, names)| (stay, names.clone())).collect()
+    }
+
+    /// Opens a draft for each patient of those of `stays` that have never had one for this reason.
+    pub fn draft_returned_stays(&self, stays: BTreeSet<Pseudonym>) {
+        let mut register = lock(&self.register);
+        let drafts = &register.returned_stays.drafts;
+        let new = Vec::from_iter(stays.into_iter().filter(|it| !drafts.contains_key(it)));
+        let by_patient =
+            Vec::from_iter(new.chunk_by(|a, b| a.patient_range() == b.patient_range()));
+        let is_crowd = by_patient.len() > DRAFTS_MAX;
+        for stays in if is_crowd { vec![&new[..]] } else { by_patient } {
+            self.draft_stays(&mut register, stays.to_vec(), REFERENCE);
+        }
+    }
+
+    /// Each stay that has had such a draft, and whether it must stay out of the model. Only a cancellation ends that.
+    pub fn returned_stays(&self) -> Vec<(Pseudonym, bool)> {
+        let register = lock(&self.register);
+        let is_cancelled = |draft| {
+            (register.lists.get(draft)).is_some_and(|list| list.stage == ListStage::Cancelled)
+        };
+        let drafts = register.returned_stays.drafts.iter();
+        Vec::from_iter(drafts.map(|(&stay, draft)| (stay, !is_cancelled(draft))))
+    }
+}
+
+fn of_pairs(action: Action, who: &str, pairs: Vec<[Pseudonym; 2]>) -> Option<Event> {
+    let stays = BTreeSet::from_iter(pairs.iter().map(|[stay, _]| stay)).len() as u64;
+    (stays > 0).then(|| Event {
+        count: stays,
+        ..Event::new(action, who).about(pairs.into_flattened())
+    })
+}
