@@ -146,8 +146,8 @@ impl State {
         self.read_attested_ahead(entry);
         for event in &entry.events {
             self.read_ahead_for(event);
-            if let Event::Erase { requests, .. } = event {
-                to_reprieve.extend(self.holders_to_reprieve(requests));
+            if let Event::Erase { site, requests, .. } = event {
+                to_reprieve.extend(self.holders_to_reprieve(*site, requests));
             }
             if matches!(
                 event,

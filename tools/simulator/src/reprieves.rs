@@ -107,8 +107,9 @@ impl TimeLimits {
                 let id = request.pseudonym;
                 let is_new =
                     before.erasures().get(id).is_none() && request.accepted_ms == entry.time_ms;
-                // A single stay falls under the strict rule.
-                if is_new && !id.is_stay() && !set_aside.has(id) {
+                // A single stay gets no approved duration, and so no reprieve while there is one.
+                let is_strict = id.is_stay() && self.duration_ms > 0;
+                if is_new && !is_strict && !set_aside.has(id) {
                     let limit = now + allowed_ms(before, self.duration_ms);
                     self.limits.insert(id, (now, limit));
                 }

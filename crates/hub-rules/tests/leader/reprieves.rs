@@ -257,3 +257,25 @@ fn a_lost_ledger_never_makes_an_erasure_claim_the_strict_rule() {
         assert_eq!(status.unwrap().serve_while_retraining_ms, duration_ms);
     }
 }
+
+#[test]
+fn a_stay_and_its_own_alias_are_handed_over_but_get_no_approved_duration() {
+    let [stay, alias] = [1, 2].map(|key| PATIENT.stay(key));
+    for (duration_ms, reprieved) in [(0, vec![stay, alias]), (DURATION_MS, Vec::new())] {
+        let mut script = Script::founded(3);
+        script.enrol(HOLDER, PATIENT);
+        approve(&mut script, duration_ms);
+        script.pass(1_000, &ALL);
+        let mut order = ErasureOrder::from(stay);
+        order.add_alias(SiteId(HOLDER), 2);
+        let call = Call::Erase([order].into_iter().collect());
+        script.say(HOLDER, ToHub::Call(0, call));
+        let given = script.hub.state().reprieves_at(SiteId(HOLDER));
+        assert_eq!(Vec::from_iter(given.map(|it| it.pseudonym)), reprieved);
+        offer_members(&mut script, HOLDER, 0);
+        if duration_ms == 0 {
+            assert!(ms_until(&mut script, &ALL, has_ended) < handover_ms(LEASE_MS));
+            assert!(script.is_included(HOLDER));
+        }
+    }
+}

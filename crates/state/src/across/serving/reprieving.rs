@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use itertools::{Either, Itertools};
 use tamsin_protocol::{
     ErasureRequest, LogIndex, Millis, Pseudonym, Reprieve, RosterStatus, SiteId, Stage, Vocabulary,
     handover_ms,
@@ -21,7 +22,8 @@ impl State {
     }
 
     /// The patients whom the members of `site` may still have seen, oldest first. Those whose purge
-    /// it has attested are left out, since only an old copy of its disk could have them.
+    /// it has attested are left out, since only an old copy of its disk could have them. A stay is purged
+    /// at once, and its member serves from memory.
     pub fn reprieves_at(&self, site: SiteId) -> impl Iterator<Item = Reprieve> {
         let reprieves = self
             .serving
@@ -31,6 +33,7 @@ impl State {
         reprieves.filter(move |reprieve| {
             let listing = self.erasures.listing(site, reprieve.pseudonym);
             matches!(listing, RosterStatus::Held(_) | RosterStatus::Owed)
+                || (reprieve.pseudonym.is_stay() && listing == RosterStatus::Purged)
         })
     }
 
@@ -73,17 +76,37 @@ impl State {
     /// The holders of those of `requests` that are new and not set aside. Ask before they are accepted.
     pub(crate) fn holders_to_reprieve(
         &self,
+        asker: SiteId,
         requests: &[ErasureRequest],
     ) -> Vec<(SiteId, Pseudonym)> {
         if self.serving.reprieves.duration_ms() == 0 {
             return Vec::new();
         }
-        // Only a request that comes back says where it was first made.
-        let new = requests.iter().filter(|request| request.asked_at.is_none());
-        new.map(|request| request.pseudonym)
-            .filter(|&id| self.erasures.get(id).is_none() && !self.persons.set_aside.contains(id))
-            .flat_map(|id| self.erasures.waiting_for(id).map(move |site| (site, id)))
-            .collect()
+        let is_new = |request: &&ErasureRequest| {
+            let id = request.pseudonym;
+            self.erasures.get(id).is_none() && !self.persons.set_aside.contains(id)
+        };
+        // Only an alias, or a request that comes back, says where it was first made.
+        let new = requests.iter().filter(|it| it.asked_at.is_none());
+        let (stays, patients): (BTreeSet<_>, Vec<_>) = (new.filter(is_new))
+            .map(|request| request.pseudonym)
+            .partition_map(|id| match id.is_stay() {
+                true => Either::Left(id),
+                false => Either::Right(id),
+            });
+        let holders = |id| self.erasures.waiting_for(id).map(move |site| (site, id));
+        let mut holders = Vec::from_iter(patients.into_iter().flat_map(holders));
+        // A stay gets a handover, but no approved duration. It is on no roster: its holder has asked for it.
+        if !stays.is_empty() && self.serving.reprieves.duration_at(LogIndex::MAX) == 0 {
+            let is_alias = |request: &ErasureRequest| {
+                let mut of_patient = stays.range(request.pseudonym.patient_range());
+                (!request.asked && request.asked_at == Some(asker)) && of_patient.next().is_some()
+            };
+            let aliases = requests.iter().filter(is_new).filter(|it| is_alias(it));
+            let ids = stays.iter().copied().chain(aliases.map(|it| it.pseudonym));
+            holders.extend(ids.map(|id| (asker, id)));
+        }
+        holders
     }
 
     /// Ends an entry: gives those holders their reprieves, and then takes up any new duration.
