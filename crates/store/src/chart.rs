@@ -168,6 +168,18 @@ impl Chart {
         bytes
     }
 
+    /// The stays that [`Self::decode`] would give, without the memory for their rows.
+    pub(crate) fn decode_keys(mut bytes: &[u8]) -> Option<Vec<u128>> {
+        let mut keys = Vec::new();
+        while !bytes.is_empty() {
+            keys.push(u128::from_le_bytes(take(&mut bytes)?));
+            for _ in 0..u32::from_le_bytes(take(&mut bytes)?) {
+                decode_row(&mut bytes)?;
+            }
+        }
+        Some(keys)
+    }
+
     /// The inverse of [`Self::encode`].
     pub fn decode(mut bytes: &[u8]) -> Option<Self> {
         let mut stays = BTreeMap::new();

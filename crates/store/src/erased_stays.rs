@@ -26,16 +26,6 @@ impl Chart {
     }
 }
 
-impl Frame {
-    /// The id of each stay of which it has a record or a note.
-    pub fn stay_ids(&self) -> BTreeSet<Pseudonym> {
-        let encounters = self.chart_with_history().known_stays().into_iter();
-        encounters
-            .map(|encounter| self.pseudonym.stay(encounter))
-            .collect()
-    }
-}
-
 impl Index {
     /// Whether an erased stay may still be in one of the patient's frames.
     pub fn has_stay_to_remove(&self, patient: Pseudonym) -> bool {

@@ -8,6 +8,7 @@
 //! The check covers all before it, and the fingerprint covers the body. Both are keyed, so a client
 //! cannot send measurements that a scan would take for a frame.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tamsin_protocol::holding::Corrections;
@@ -132,6 +133,15 @@ impl Frame {
             chart.merge(encounter, rows);
         }
         chart
+    }
+
+    /// The id of each stay of which it has a record or a note.
+    pub fn stay_ids(&self) -> BTreeSet<Pseudonym> {
+        let mut keys = Chart::decode_keys(&self.body).expect("`Chart::encode` wrote this");
+        let (notes, given_up) = self.decode_notes();
+        keys.extend(given_up.stays.into_keys().chain(notes.history.noted_stays()));
+        drop(notes);
+        keys.into_iter().map(|key| self.pseudonym.stay(key)).collect()
     }
 
     /// How much of a segment the frame takes.

@@ -143,13 +143,6 @@ impl History {
             && is_later(self.labelled_ms.get(&encounter).copied(), as_of.values_ms)
     }
 
-    /// Whether both have the same times for all hours and dates.
-    pub fn has_times_of(&self, other: &Self) -> bool {
-        self.times == other.times
-            && self.stated == other.stated
-            && self.date_notes == other.date_notes
-    }
-
     /// The stays of which anything is noted, some more than once.
     pub(crate) fn noted_stays(&self) -> impl Iterator<Item = u128> {
         let revised = self.versions.keys().map(|(stay, _)| stay);

@@ -13,6 +13,7 @@
 //! TRF1: holding | corrections | the history's versions and visits, unless it has none
 //! ```
 
+use serde::Serialize;
 use tamsin_protocol::Holding;
 use tamsin_protocol::holding::Corrections;
 
@@ -47,6 +48,48 @@ pub(crate) struct Notes {
     pub history: History,
 }
 
+impl History {
+    /// The fields that every frame of this release has.
+    fn encodable(&self) -> impl Serialize {
+        let newer_fields = (
+            &self.date_notes,
+            &self.corrected,
+            &self.later_likenesses,
+            self.forgotten_ms,
+            self.may_have_padding,
+            &self.erased_stays,
+            &self.unordered_dates,
+            &self.padded_keys,
+            &self.aliases,
+        );
+        let newest_fields = (
+            &self.unordered_rows,
+            &self.stated,
+            &self.names,
+            &self.spellings,
+            &self.sources,
+            &self.onsets,
+            &self.labelled_ms,
+        );
+        (self, newer_fields, newest_fields)
+    }
+
+    /// Tells this history from any other. A copy to compare with could take a hundred megabytes.
+    pub fn digest(&self) -> blake3::Hash {
+        let apart = (&self.set_aside, &self.given_up, self.is_unexplained);
+        digest(&(self.encodable(), apart))
+    }
+
+    /// The same for the times of its hours and dates alone.
+    pub fn digest_of_times(&self) -> blake3::Hash {
+        digest(&(&self.times, &self.stated, &self.date_notes))
+    }
+}
+
+fn digest(fields: &impl Serialize) -> blake3::Hash {
+    blake3::hash(&postcard::to_stdvec(fields).expect("notes are plain data"))
+}
+
 impl Notes {
     /// The notes, after the magic that names their format.
     pub fn encode(
@@ -62,28 +105,8 @@ impl Notes {
             chart.ages(),
         );
         let history = &chart.history;
-        let newer_fields = (
-            &history.date_notes,
-            &history.corrected,
-            &history.later_likenesses,
-            history.forgotten_ms,
-            history.may_have_padding,
-            &history.erased_stays,
-            &history.unordered_dates,
-            &history.padded_keys,
-            &history.aliases,
-        );
-        let newest_fields = (
-            &history.unordered_rows,
-            &history.stated,
-            &history.names,
-            &history.spellings,
-            &history.sources,
-            &history.onsets,
-            &history.labelled_ms,
-        );
         let given_up = given_up.map(Chart::encode).unwrap_or_default();
-        let notes = (for_index, corrections, history, newer_fields, newest_fields);
+        let notes = (for_index, corrections, history.encodable());
         let magic = match history.is_unexplained {
             true => UNEXPLAINED_MAGIC,
             false => MAGIC,

@@ -35,15 +35,36 @@ impl Sending {
     }
 }
 
-/// The last load of each hour of a stay. Neighbouring hours mostly share one, and are stored together.
+/// The last load of each hour of a stay, in order of hour. On the disk, neighbouring hours with one load are
+/// stored together. It is no map, whose least size would make a patient of many short stays ten times as large.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Spans", into = "Spans")]
-pub(crate) struct StaySendings(BTreeMap<u32, Sending>);
+pub(crate) struct StaySendings(Vec<(u32, Sending)>);
 
 impl StaySendings {
     /// Each hour, and its last load.
     pub fn iter(&self) -> impl Iterator<Item = (u32, Sending)> {
-        self.0.iter().map(|(&hour, &last)| (hour, last))
+        self.0.iter().copied()
+    }
+
+    fn place(&self, hour: u32) -> Option<usize> {
+        self.0.binary_search_by_key(&hour, |&(hour, _)| hour).ok()
+    }
+
+    fn last_mut(&mut self, hour: u32) -> &mut Sending {
+        let place = self.place(hour).expect("the hour has been filled in");
+        &mut self.0[place].1
+    }
+
+    /// Gives this load to those of the `hours` that have none.
+    fn fill(&mut self, hours: impl Iterator<Item = u32>, load: Sending) {
+        let new = Vec::from_iter(hours.filter(|&hour| self.place(hour).is_none()));
+        if !new.is_empty() {
+            self.0.reserve_exact(new.len());
+            self.0.extend(new.into_iter().map(|hour| (hour, load)));
+            self.0.sort_by_key(|&(hour, _)| hour);
+            self.0.dedup_by_key(|&mut (hour, _)| hour);
+        }
     }
 }
 
@@ -53,7 +74,9 @@ type Spans = Vec<(u32, u32, Sending)>;
 impl From<Spans> for StaySendings {
     fn from(spans: Spans) -> Self {
         let hours = |(first, last, sending)| (first..=last).map(move |hour| (hour, sending));
-        Self(spans.into_iter().flat_map(hours).collect())
+        let mut hours = Vec::from_iter(spans.into_iter().flat_map(hours));
+        hours.shrink_to_fit();
+        Self(hours)
     }
 }
 
@@ -110,29 +133,32 @@ impl Chart {
             received_ms: Some(as_of.received_ms),
             as_of_ms: as_of.values_ms,
         };
-        for (encounter, sent) in std::mem::take(&mut self.just_sent) {
-            let hours = &mut self.history.sendings.entry(encounter).or_default().0;
-            let last = hours.entry(sent.hour).or_insert(this_load);
-            let both_stated = last.as_of_ms.zip(as_of.values_ms);
-            if sent.is_change || !last.stamp.is_of_run(run) {
-                *last = this_load;
+        let just_sent = std::mem::take(&mut self.just_sent);
+        for of_stay in just_sent.chunk_by(|one, next| one.0 == next.0) {
+            let hours = self.history.sendings.entry(of_stay[0].0).or_default();
+            hours.fill(of_stay.iter().map(|(_, sent)| sent.hour), this_load);
+            for (_, sent) in of_stay {
+                let last = hours.last_mut(sent.hour);
+                let both_stated = last.as_of_ms.zip(as_of.values_ms);
+                if sent.is_change || !last.stamp.is_of_run(run) {
+                    *last = this_load;
+                }
+                last.as_of_ms = match both_stated {
+                    Some((earlier_ms, stated_ms)) => Some(earlier_ms.max(stated_ms)),
+                    None => as_of.values_ms,
+                };
             }
-            last.as_of_ms = match both_stated {
-                Some((earlier_ms, stated_ms)) => Some(earlier_ms.max(stated_ms)),
-                None => as_of.values_ms,
-            };
         }
         self.assume_sent_up_to(stamp);
     }
 
     /// Notes that each hour whose last load is unknown came no later than the holding named `stamp`.
     pub fn assume_sent_up_to(&mut self, stamp: Stamp) {
-        let mut sendings = std::mem::take(&mut self.history.sendings);
-        for (encounter, hour) in self.hours().chain(self.removed_hours()) {
-            let hours = &mut sendings.entry(encounter).or_default().0;
-            hours.entry(hour).or_insert(Sending::up_to(stamp));
+        let all = Vec::from_iter(self.hours().chain(self.removed_hours()));
+        for of_stay in all.chunk_by(|one, next| one.0 == next.0) {
+            let hours = self.history.sendings.entry(of_stay[0].0).or_default();
+            hours.fill(of_stay.iter().map(|&(_, hour)| hour), Sending::up_to(stamp));
         }
-        self.history.sendings = sendings;
     }
 
     /// The same for every hour. It is for a chart that has missed some loads.
@@ -151,10 +177,10 @@ impl Chart {
         runs: &RunsSinceBoot,
     ) -> BTreeSet<(u128, u32)> {
         let mut disputed = BTreeSet::new();
-        for (&encounter, StaySendings(rival_hours)) in &rival.history.sendings {
+        for (&encounter, rival_hours) in &rival.history.sendings {
             let of_absent_hours = self.sending_of_absent_hours(encounter);
             let mut newer = BTreeMap::new();
-            for (&hour, &theirs) in rival_hours {
+            for (hour, theirs) in rival_hours.iter() {
                 if own_holding.has_seen(theirs.stamp) {
                     continue;
                 }
@@ -172,33 +198,39 @@ impl Chart {
                     Verdict::Rival | Verdict::Disputed => _ = newer.insert(hour, theirs),
                 }
             }
-            if !newer.is_empty() {
+            if let Some(&any) = newer.values().next() {
                 self.copy_hours(rival, encounter, &newer.keys().copied().collect());
                 let own_hours = self.history.sendings.entry(encounter).or_default();
-                own_hours.0.extend(newer);
+                own_hours.fill(newer.keys().copied(), any);
+                for (hour, theirs) in newer {
+                    *own_hours.last_mut(hour) = theirs;
+                }
             }
         }
         disputed
     }
 
     pub(crate) fn forget_sending(&mut self, encounter: u128, hour: u32) {
-        if let Some(StaySendings(hours)) = self.history.sendings.get_mut(&encounter) {
-            hours.remove(&hour);
+        if let Some(hours) = self.history.sendings.get_mut(&encounter)
+            && let Some(place) = hours.place(hour)
+        {
+            hours.0.remove(place);
         }
     }
 
     fn sending(&self, encounter: u128, hour: u32) -> Option<Sending> {
-        self.history.sendings.get(&encounter)?.0.get(&hour).copied()
+        let hours = self.history.sendings.get(&encounter)?;
+        Some(hours.0[hours.place(hour)?].1)
     }
 
     /// The last load of a stay that was sent whole, since it also said that there are no other hours.
     fn sending_of_absent_hours(&self, encounter: u128) -> Option<Sending> {
-        let StaySendings(hours) = self.history.sendings.get(&encounter)?;
+        let hours = self.history.sendings.get(&encounter)?;
         let later = |one: Sending, other: Sending| match one.stamp.may_precede(other.stamp) {
             true => other,
             false => one,
         };
-        let last = hours.values().copied().reduce(later);
+        let last = hours.iter().map(|(_, last)| last).reduce(later);
         last.filter(|_| self.was_sent_whole(encounter))
     }
 }

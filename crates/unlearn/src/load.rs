@@ -361,9 +361,10 @@ impl Loader {
         }
     }
 
-    /// Returns once the portion that is under way, if any, is in the index.
-    pub fn await_portion(&self) {
-        drop(self.turn.lock());
+    /// Runs `work` once the portion that is under way, if any, is in the index, and before the next.
+    pub fn between_portions<T>(&self, work: impl FnOnce() -> T) -> T {
+        let _turn = self.turn.lock();
+        work()
     }
 
     pub fn load(
@@ -490,7 +491,10 @@ impl Loader {
         let pseudonym = patient.pseudonym;
         let confirmed = patient.confirmed.as_ref();
         let mut stored = Stored::read(resources, pseudonym, confirmed)?;
-        let history = stored.chart.history.clone();
+        let history = &stored.chart.history;
+        let (former_digest, former_loss) = (history.digest(), history.since_loss.clone());
+        let stated_ms = as_of.values_ms.max(as_of.labels_ms);
+        let former_times = stated_ms.map(|_| history.digest_of_times());
         let last = stored.notes.clone().or_else(|| {
             let frameless = store.index.read().frameless.get(&pseudonym).cloned();
             Some((frameless?, Corrections::default()))
@@ -540,10 +544,10 @@ impl Loader {
             before: &stored.before,
             after: &after,
             with_erased_stays: &with_erased_stays,
-            lists_more_hours: chart.history.since_loss != history.since_loss,
+            lists_more_hours: chart.history.since_loss != former_loss,
             has_hours_new_to_run: chart.has_hours_new_to(self.run),
-            later_time_ms: (as_of.values_ms.max(as_of.labels_ms))
-                .filter(|_| !chart.history.has_times_of(&history)),
+            later_time_ms: stated_ms
+                .filter(|_| Some(chart.history.digest_of_times()) != former_times),
             erased_stays: &Vec::from_iter(chart.history.erased_stays.values().copied()),
             is_outdated: as_of.values_ms.is_some() && as_of.values_ms < chart.history.forgotten_ms,
             doubtful_corrections: &chart.doubtful_corrections(secret),
@@ -601,7 +605,7 @@ impl Loader {
                 .insert(pseudonym, frame.summary.holding.clone());
         }
         let is_held = old.as_ref().is_some_and(|old| old.summary == frame.summary)
-            && chart.history == history
+            && chart.history.digest() == former_digest
             && !has_rivals
             && store.is_fully_held(pseudonym);
         // A patient whose last stay is erased keeps an empty frame, whose holding shows that no record

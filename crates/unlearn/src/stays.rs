@@ -237,9 +237,9 @@ impl Removal {
         confirmed: &BTreeMap<Pseudonym, Holding>,
     ) -> (Self, Vec<(Pseudonym, Holding)>) {
         let store = &resources.store;
-        // It may have been merged before the stays were suppressed, and be a patient's first frame.
-        loader.await_portion();
-        let present = store.stays_left_of(stays.iter().copied());
+        // A portion may have been merged before the stays were suppressed, and be a patient's first frame.
+        // Besides, memory may not suffice to decode a very large frame twice at once.
+        let present = loader.between_portions(|| store.stays_left_of(stays.iter().copied()));
         let patients_of = |&stay: &Pseudonym| store.index.read().patients_of_stay(stay);
         let patients = BTreeSet::from_iter(present.iter().flat_map(patients_of));
         let (readable, unreadable): (BTreeSet<_>, BTreeSet<_>) = patients
@@ -262,7 +262,8 @@ impl Removal {
                 Err(failure) => error = Some(failure),
             }
         }
-        let (left, mut removed) = (store.stays_left_of(present), stays);
+        let left = loader.between_portions(|| store.stays_left_of(present));
+        let mut removed = stays;
         removed.retain(|stay| !left.contains(stay));
         (Self { removed, error }, holdings)
     }
