@@ -189,14 +189,42 @@ def test_a_successor_holds_a_copy_that_its_predecessor_may_have_kept(
     assert (new.drafts(), new.learned()) == ([], 3)
 
 
-def test_the_next_table_shows_a_successor_what_its_predecessor_had_erased(
+def test_a_successor_finds_a_stay_that_its_predecessor_had_erased_when_the_merge_comes(
     federation: Callable[..., Federation], tmp_path: Path
 ) -> None:
     old = Hospital(federation(2, "--ids", "local").start())
     old.send("emergency", "V-7781")
     old.erase("emergency", "V-7781")
     new = succeed(old.net, tmp_path)
-    new.send("anna", "V-7781")
+    for encounter in ["V-7781", "V-1000"]:
+        new.send("anna", encounter)
     new.merge()
-    new.send("anna", "V-7781")
+    assert (len(new.drafts()), new.learned()) == (1, 2)
+
+
+def test_the_next_table_shows_a_stay_that_the_merge_could_not(
+    federation: Callable[..., Federation], tmp_path: Path
+) -> None:
+    """The predecessor's stay has no name at the successor, which tries only the spelling that it is sent."""
+    old = Hospital(federation(2, "--ids", "local").start())
+    old.send("emergency", "V-7781")
+    old.erase("emergency", "V-7781")
+    new = succeed(old.net, tmp_path)
+    new.send("anna", "v-07781")
+    new.merge()
+    new.send("anna", "v-07781")
     assert (len(new.drafts()), new.learned()) == (1, 0)
+
+
+def test_a_successor_says_that_it_has_no_limit_on_age_until_somebody_has_decided(
+    federation: Callable[..., Federation], tmp_path: Path
+) -> None:
+    old = Hospital(federation(2, "--ids", "local").start())
+    old.send("anna", "V-7781", day="2020-01-01")
+    assert old.ask("/v1/status").get("trouble") is None
+    old.ask("/v1/retention/limit", {"years": 100, "stays_shown": 0})
+    new = succeed(old.net, tmp_path)
+    new.send("anna", "V-7781", day="2020-01-01")
+    eventually(lambda: "had a limit on their age" in (new.ask("/v1/status").get("trouble") or ""))
+    new.ask("/v1/retention/limit", {"years": None})
+    eventually(lambda: new.ask("/v1/status").get("trouble") is None)

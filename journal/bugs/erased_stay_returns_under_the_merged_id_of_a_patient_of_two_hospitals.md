@@ -10,5 +10,4 @@
 
 **The test.** `test_an_erased_stay_stays_out_of_a_chart_that_was_ever_merged_with_its_own` in `tests/test_erased_stay_stays_out.py`.
 
-**What is left.** If the table comes before the merge, the copy [stays stored](../../tests/known_bugs/stays/erased_stay_is_stored_if_its_table_precedes_the_merge.py). A site keeps an encounter's id only as a hash with its patient's pseudonym, so it has nothing to compare when the merge comes.
-A fix needs a hash of the erased id alone that outlasts the patient's frame. As an alias in the ledger it would change every stay's certificate, and in the audit trail it needs a new kind of line. Neither was built.
+**What was left.** If the table came before the merge, the copy [stayed in the model](erased_stay_is_stored_if_its_table_precedes_the_merge.md).

@@ -31,7 +31,7 @@ Before we chose, 0718e156 ran at 40 hospitals and 4M records with `--serve-while
 - **The time follows from the lease,** and is no part of the model spec. No version changes its name, and statuses and certificates still say that no duration was approved. It is capped at 38 s, so that a lease of an hour does not put a fence off by an hour.
 - **The ledger gives every holder the reprieve, and the holder may decline it.** Only the site knows whether its members are worth it. Ledgers of the earlier vocabularies replay as they did.
 - **It does not outlast a restart,** since a site that has no version yet declines. So the hubs end it after five seconds of silence, and not after a lease.
-- **A single stay should get it, and does not.** The sites can hand its member over, but the ledger [never grants that](../bugs/erased_stay_is_not_handed_over.md).
+- **A single stay gets it too.** At first the sites could hand its member over, but the ledger [never granted that](../bugs/erased_stay_is_not_handed_over.md).
 - **A failing or very slow learner gives it up at once,** so its fences and purges come as before.
 
 ## What it costs

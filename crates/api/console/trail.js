@@ -37,7 +37,7 @@ const ACTIONS = {
   stays_replaced: ["Replaced stored stays", true],
   retention_limit_set: ["Set how long stays are kept"],
   stays_duplicated: ["Sent stays that are also stored under another patient"],
-  stays_named: ["Had the site note how to recognise stays that are to be erased"],
+  stays_named: ["Had the site note how to recognise stays after their erasure"],
   erased_encounters_sent: ["Sent stays whose encounter ids were erased under other patients"],
   stays_backdated: ["Sent earlier dates of admission for stored stays"],
   batch_withdrawn: ["A batch of old stays was withdrawn, since not all were due any more, or the limit was suspended"],

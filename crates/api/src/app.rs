@@ -19,6 +19,7 @@ use crate::fetches::Fetches;
 use crate::list_looks::ListLooks;
 use crate::metrics::Requests;
 use crate::sign_in::SignIn;
+use crate::workflows::returned_stays;
 
 /// What every route of a site can reach.
 pub type App = Arc<AppState>;
@@ -39,7 +40,7 @@ pub struct AppState {
     pub list_looks: ListLooks,
     pub list_turn: ListTurn,
     pub retention: Enforcement,
-    pub returned_stays: crate::workflows::returned_stays::Settled,
+    pub returned_stays: returned_stays::Memory,
     /// The columns that the federation's records have.
     pub columns: Columns,
     /// Which FHIR codes are which measurements, at this hospital.

@@ -58,6 +58,8 @@ impl List {
 pub(crate) struct LimitInForce {
     pub limit: Option<RetentionLimit>,
     is_set_since_start: bool,
+    /// Whether anybody has ever set or lifted a limit here.
+    is_decided: bool,
     /// Whether the trail has lost events since a limit was last set or lifted.
     may_be_lost: bool,
     /// Whether the trail has an event from after a check, and was not restored since. If not, it may have
@@ -80,6 +82,10 @@ impl LimitInForce {
         self.may_be_lost |=
             event.action == Action::Unwitnessed && !self.has_history && !self.is_set_since_start;
         self.has_history |= !event.precedes_check;
+        self.is_decided |= matches!(
+            event.action,
+            Action::RetentionLimitSet | Action::RetentionLimitLifted
+        );
         match (event.action, &event.who) {
             // An erasure cannot be undone, so a limit that may have been lifted must not go on erasing.
             (Action::Gap, _) => {
@@ -151,6 +157,11 @@ impl Office {
     /// Whether a limit may have been set in events that the trail has lost.
     pub fn may_have_lost_limit(&self) -> bool {
         lock(&self.register).retention.may_be_lost
+    }
+
+    /// Whether anybody has ever set or lifted a limit at this site.
+    pub fn has_decided_on_limit(&self) -> bool {
+        lock(&self.register).retention.is_decided
     }
 
     /// Whether `who` has given any of these stays an earlier date, and so is an author of their batch.

@@ -22,11 +22,19 @@ const REFERENCE: &str = "Copy of an erased stay under a linked id of its patient
 /// If more patients have such stays at once, they share one draft.
 const DRAFTS_MAX: usize = 100;
 
-/// The stays that were to be erased, in the order of their names. A clone is cheap, and does not change.
+/// The stays that were to be erased, with their names. A clone is cheap, and does not change.
 #[derive(Clone, Default)]
-pub struct StayNames(Set<Pseudonym>);
+pub struct StayNames {
+    by_name: Set<Pseudonym>,
+    stays: Set<Pseudonym>,
+}
 
 impl StayNames {
+    /// Whether this stay has any.
+    pub fn has(&self, stay: Pseudonym) -> bool {
+        self.stays.contains(&stay)
+    }
+
     /// The stays with this name under `patient`.
     pub fn stays(&self, patient: Pseudonym, name: Pseudonym) -> impl Iterator<Item = Pseudonym> {
         self.within(patient.patient_and_stays(), name)
@@ -40,7 +48,7 @@ impl StayNames {
 
     /// Whether the trail has no name at all.
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.stays.is_empty()
     }
 
     fn within(
@@ -49,7 +57,7 @@ impl StayNames {
         name: Pseudonym,
     ) -> impl Iterator<Item = Pseudonym> {
         let rows = ids.start().filed_under(name)..=ids.end().filed_under(name);
-        self.0.range(rows).map(Pseudonym::unfiled)
+        self.by_name.range(rows).map(Pseudonym::unfiled)
     }
 }
 
@@ -65,7 +73,10 @@ pub(crate) struct ReturnedStays {
 impl ReturnedStays {
     pub fn on(scratch: &Scratch) -> Self {
         Self {
-            names: StayNames(Set::on(scratch)),
+            names: StayNames {
+                by_name: Set::on(scratch),
+                stays: Set::on(scratch),
+            },
             ..Self::default()
         }
     }
@@ -74,7 +85,10 @@ impl ReturnedStays {
         let pairs = event.pseudonyms.as_chunks().0.iter();
         match (event.action, &event.draft) {
             (Action::StaysNamed, _) => {
-                (self.names.0).extend(pairs.map(|&[stay, name]| stay.filed_under(name)))
+                for &[stay, name] in pairs {
+                    self.names.by_name.insert(stay.filed_under(name));
+                    self.names.stays.insert(stay);
+                }
             }
             (Action::ErasedEncountersSent, _) => {
                 for &[stay, name] in pairs.filter(|[stay, _]| !self.drafts.contains_key(stay)) {
@@ -94,10 +108,10 @@ impl ReturnedStays {
 
 /// What these note is durable after [`sync`](Self::sync).
 impl Office {
-    /// Notes the names of stays that `who` wants erased, unless they are known.
+    /// Notes the names of stays that are erased or that `who` wants erased, unless they are known.
     pub fn note_stay_names(&self, who: &str, mut pairs: Vec<[Pseudonym; 2]>) {
         let mut register = lock(&self.register);
-        let known = &register.returned_stays.names.0;
+        let known = &register.returned_stays.names.by_name;
         pairs.retain(|&[stay, name]| !known.contains(&stay.filed_under(name)));
         if let Some(event) = of_pairs(Action::StaysNamed, who, pairs) {
             self.append(&mut register, event, Urgency::Awaited);

@@ -43,6 +43,12 @@ impl Site {
             .await
     }
 
+    /// Whether this site has succeeded another.
+    pub fn is_successor(&self) -> bool {
+        let (systems, own) = (self.known_systems(), self.config.id);
+        (1..own.0).any(|earlier| systems.is_same_hospital(SiteId(earlier), own))
+    }
+
     /// Refuses while this site lacks the secret of a predecessor that has erased single stays, unless its
     /// operator has declared that secret lost.
     pub(crate) async fn ensure_former_secrets(&self) -> Result<(), Error> {
@@ -72,8 +78,9 @@ impl Site {
         Ok(())
     }
 
-    /// Those of the `patients` whom a predecessor may hold, or may have held until it was emptied.
-    pub(crate) async fn held_by_predecessors(
+    /// Those of the `patients` whom a predecessor may hold, or may have held until it was emptied. A stay's id
+    /// stands for its patient.
+    pub async fn held_by_predecessors(
         &self,
         patients: BTreeSet<Pseudonym>,
     ) -> Result<BTreeSet<Pseudonym>, Error> {

@@ -152,6 +152,39 @@ impl Site {
         ))
     }
 
+    /// Tries each stay that a load would store anew on the erased stays of the `others`, who are patients. Returns
+    /// those that have its encounter's id, each with its name. A short id is not tried, since their systems are unknown.
+    pub async fn name_erased_stays(
+        &self,
+        others: BTreeSet<Pseudonym>,
+        patients: &[Pseudonym],
+        stays: &[Stay],
+    ) -> Result<Vec<[Pseudonym; 2]>, Error> {
+        let sent = zip(patients, stays)
+            .filter(|(_, stay)| Encounter::of(&stay.encounter).is_distinctive())
+            .map(|(&id, stay)| {
+                (
+                    id,
+                    Stay::named(stay.patient.clone(), stay.encounter.clone()),
+                )
+            });
+        let (sent, names) = (Vec::from_iter(sent), self.stay_namer());
+        let engine = Arc::clone(&self.engine);
+        read_records(move || {
+            let known = engine.stays(sent.iter().map(|(id, stay)| (*id, &*stay.encounter)))?;
+            let new = zip(&sent, known).filter(|(_, known)| known.is_empty());
+            let new = Vec::from_iter(new.map(|((_, stay), _)| stay));
+            let encounters = Vec::from_iter(new.iter().map(|stay| &*stay.encounter));
+            let mut pairs = Vec::new();
+            for (stay, erased) in zip(new, engine.erased_stays_among(&others, &encounters)) {
+                let name = || names(&stay.patient, &stay.encounter, false)[0];
+                pairs.extend(erased.into_iter().map(|id| [id, id.stay(name())]));
+            }
+            Ok(pairs)
+        })
+        .await?
+    }
+
     /// The stays that a load would store anew, and of which one name `is_erased_elsewhere`. Each comes with that name.
     pub async fn latecomers(
         &self,

@@ -139,9 +139,16 @@ impl Frame {
     pub fn stay_ids(&self) -> BTreeSet<Pseudonym> {
         let mut keys = Chart::decode_keys(&self.body).expect("`Chart::encode` wrote this");
         let (notes, given_up) = self.decode_notes();
-        keys.extend(given_up.stays.into_keys().chain(notes.history.noted_stays()));
+        keys.extend(
+            given_up
+                .stays
+                .into_keys()
+                .chain(notes.history.noted_stays()),
+        );
         drop(notes);
-        keys.into_iter().map(|key| self.pseudonym.stay(key)).collect()
+        keys.into_iter()
+            .map(|key| self.pseudonym.stay(key))
+            .collect()
     }
 
     /// How much of a segment the frame takes.

@@ -214,7 +214,7 @@ async fn ensure_shown(
     ))
 }
 
-/// What to tell an operator if due stays cannot leave, or if the site may have forgotten a limit and holds
+/// What to tell an operator if due stays cannot leave, or if the site may have lost a limit or its predecessor's, and holds
 /// a stay that one could erase.
 pub fn trouble(app: &App) -> Option<String> {
     if let Some(reason) = &*app.retention.obstacle.borrow() {
@@ -222,11 +222,19 @@ pub fn trouble(app: &App) -> Option<String> {
             "some stays are kept past the limit on their age; of those, {reason}"
         ));
     }
+    let doubt = if app.office.may_have_lost_limit() {
+        "the audit trail has lost events in which a limit on their age may have been set"
+    } else if !app.office.has_decided_on_limit() && app.site.is_successor() {
+        "this site cannot tell whether the one that it succeeds had a limit on their age"
+    } else {
+        return None;
+    };
     let a_year_ago = Day::of_time(Timestamp::now().0).years_earlier(1);
-    (app.office.may_have_lost_limit() && app.site.engine().has_stay_before(a_year_ago)).then(|| {
-        "no old stay is leaving, and the audit trail has lost events in which a limit on their age may \
-         have been set; set it again with `tamsin retention`, or confirm with `--lift` that there is none"
-            .into()
+    app.site.engine().has_stay_before(a_year_ago).then(|| {
+        format!(
+            "no old stay is leaving, and {doubt}; set it again with `tamsin retention`, or confirm with \
+             `--lift` that there is none"
+        )
     })
 }
 

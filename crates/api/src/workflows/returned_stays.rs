@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::iter::zip;
 use std::time::Duration;
 
+use itertools::Itertools;
 use tamsin_protocol::Pseudonym;
 use tamsin_records::Stay;
 use tamsin_site::Returned;
@@ -14,6 +15,7 @@ use tokio::sync::Mutex;
 use tokio::time::sleep;
 
 use crate::app::App;
+use crate::pools;
 use crate::problem::Result;
 
 const PERIOD: Duration = Duration::from_secs(10);
@@ -22,9 +24,49 @@ const RETRY_PERIOD: Duration = Duration::from_secs(1);
 const PERIOD_FOR_EACH: Duration = Duration::from_millis(10);
 const EVERYONE: std::ops::RangeInclusive<Pseudonym> = Pseudonym([0; 16])..=Pseudonym([u8::MAX; 16]);
 
-/// For each stay that has had a draft, whether the disk is known to have it as set aside or as taken back.
+/// Each new stay costs a hash for each patient who has an erased stay without a name, unless there are more.
+const UNNAMED_MAX: usize = 1_000;
+
+/// What the routes share with [`watch`].
 #[derive(Default)]
-pub struct Settled(Mutex<BTreeMap<Pseudonym, bool>>);
+pub struct Memory {
+    /// For each stay that has had a draft, whether the disk is known to have it as set aside or as taken back.
+    settled: Mutex<BTreeMap<Pseudonym, bool>>,
+    unnamed: Mutex<Option<Unnamed>>,
+}
+
+/// The erased stays whose names the trail lacks, as after an earlier release or a predecessor has erased them.
+struct Unnamed {
+    /// One of each patient.
+    stays: Vec<Pseudonym>,
+    /// Those of their patients whom a predecessor has.
+    inherited: BTreeSet<Pseudonym>,
+}
+
+async fn patients_of_unnamed(app: &App) -> Result<BTreeSet<Pseudonym>> {
+    let (mut cache, engine) = (app.returned_stays.unnamed.lock().await, app.site.engine());
+    let unnamed = match &mut *cache {
+        Some(unnamed) => unnamed,
+        unknown => {
+            let (erased, names) = (engine.erased_stays(), app.office.stay_names());
+            let mut stays = pools::bulk(move || {
+                let stays = erased.iter().filter(|&stay| !names.has(stay));
+                let stays = stays.dedup_by(|one, next| one.patient_range() == next.patient_range());
+                Vec::from_iter(stays.take(UNNAMED_MAX + 1))
+            })
+            .await;
+            if stays.len() > UNNAMED_MAX {
+                stays.clear();
+            }
+            let inherited = app
+                .site
+                .held_by_predecessors(stays.iter().copied().collect())
+                .await?;
+            unknown.insert(Unnamed { stays, inherited })
+        }
+    };
+    Ok(&engine.patients_of_stays(&unnamed.stays) | &unnamed.inherited)
+}
 
 /// Notes the names of these stored stays, which `who` is about to have erased without having their encounters' ids.
 pub async fn note_names(app: &App, who: &str, stays: &[Pseudonym]) -> Result<()> {
@@ -44,8 +86,16 @@ pub async fn before_load(
     if app.site.may_have_erased_stays().await {
         app.deposits.ensure_fetched().await?;
         // A copy that was lost with a disk comes back as it was.
-        let _turn = app.returned_stays.0.lock().await;
+        let turn = app.returned_stays.settled.lock().await;
         (app.site.engine()).set_stays_aside(app.office.returned_stays());
+        drop(turn);
+    }
+    if app.site.engine().has_erased_stays() {
+        let others = patients_of_unnamed(app).await?;
+        if !others.is_empty() {
+            let names = app.site.name_erased_stays(others, patients, stays).await?;
+            app.office.note_stay_names(who, names);
+        }
     }
     let names = app.office.stay_names();
     if names.is_empty() {
@@ -159,7 +209,7 @@ async fn draft(app: &App, stays: BTreeSet<Pseudonym>) -> Result<()> {
 
 /// Has the records follow the drafts: a stay is out of the model unless its draft was cancelled.
 pub async fn settle(app: &App) -> Result<()> {
-    let mut settled = app.returned_stays.0.lock().await;
+    let mut settled = app.returned_stays.settled.lock().await;
     let mut changes = app.office.returned_stays();
     changes.retain(|(stay, is_aside)| settled.get(stay) != Some(is_aside));
     if !changes.is_empty() {

@@ -309,7 +309,7 @@ pub enum Action {
     LossConfirmed,
     /// An officer decided that the ledger goes on without what it lacks of an earlier line.
     LossDismissed,
-    /// The site noted how to recognise stays that are to be erased, under any patient. Each stay's id is followed by a keyed hash of its encounter's id.
+    /// The site noted how to recognise stays that are erased or are to be, under any patient. Each stay's id is followed by a keyed hash of its encounter's id.
     StaysNamed,
     /// Someone sent new stays whose encounters' ids are those of other patients' erased stays. They are listed in the same way.
     ErasedEncountersSent,

@@ -1,8 +1,12 @@
 //! What an engine knows of the stays that may be copies of erased ones.
 
 use std::collections::BTreeSet;
+use std::iter::once;
 
+use itertools::iproduct;
 use tamsin_protocol::Pseudonym;
+use tamsin_records::Encounter;
+use tamsin_tables::{PART_ROWS, on_threads};
 
 use super::Engine;
 use crate::error::Error;
@@ -27,6 +31,30 @@ impl Engine {
     pub fn is_stay_erased(&self, stay: Pseudonym) -> bool {
         let index = self.resources.store.index.read();
         index.erased_stays.contains(&stay)
+    }
+
+    /// All of which it has been told that.
+    pub fn erased_stays(&self) -> tamsin_tables::Set<Pseudonym> {
+        self.resources.store.index.read().erased_stays.clone()
+    }
+
+    /// For each of these `encounters`, the erased stays of the `patients` that have its id, under any secret.
+    pub fn erased_stays_among(
+        &self,
+        patients: &BTreeSet<Pseudonym>,
+        encounters: &[&str],
+    ) -> Vec<Vec<Pseudonym>> {
+        let resources = &self.resources;
+        let erased = |&patient: &Pseudonym| (patient, resources.store.erased_stays_of(patient));
+        let erased = Vec::from_iter(patients.iter().map(erased));
+        let secrets = Vec::from_iter(once(&resources.secret).chain(&resources.former_secrets));
+        let work = (erased.len() * encounters.len()).min(resources.threads * PART_ROWS);
+        on_threads(encounters, work, |id| {
+            let found = iproduct!(&erased, &secrets).filter_map(|((patient, stays), secret)| {
+                stays.get(&patient.stay(secret.encounter(*patient, Encounter::of(id).as_str())))
+            });
+            found.copied().collect()
+        })
     }
 
     /// Those of `stays` that a frame may have, and that are not erased.

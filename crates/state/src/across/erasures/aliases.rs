@@ -61,12 +61,8 @@ impl State {
         let Some(own) = own else {
             return Vec::new();
         };
-        let range = stay.patient_and_stays();
         let has_patient = |site| {
-            let listed = self
-                .member(site)
-                .and_then(|it| it.roster.starting_at(range.start().0).next());
-            let patient = listed.map(Pseudonym).filter(|id| range.contains(id));
+            let patient = self.patient_on_roster(site, stay);
             patient.is_some_and(|id| self.erasures.waiting_for(id).any(|holder| holder == site))
         };
         let was_asked = |site| {

@@ -22,6 +22,7 @@ impl State {
     }
 
     /// Each predecessor of `site`, with one of its seals and those of the `patients` whom it may hold.
+    /// A stay's id stands for its patient on that roster.
     pub fn former_holders(
         &self,
         site: SiteId,
@@ -32,7 +33,15 @@ impl State {
                 self.erasures.unknown_rosters().contains(&former)
                     || self.erasures.waiting_for(patient).any(|it| it == former)
             };
-            let held = patients.iter().copied().filter(may_hold).collect();
+            let patient = |&id: &Pseudonym| match id.is_stay() {
+                true => self.patient_on_roster(former, id),
+                false => Some(id),
+            };
+            let held = patients
+                .iter()
+                .filter_map(patient)
+                .filter(may_hold)
+                .collect();
             (former, self.any_seal(former), held)
         };
         self.federation
@@ -40,6 +49,13 @@ impl State {
             .predecessors_of(site)
             .map(describe)
             .collect()
+    }
+
+    /// The patient of a `stay`, if the roster of `site` has them.
+    pub(crate) fn patient_on_roster(&self, site: SiteId, stay: Pseudonym) -> Option<Pseudonym> {
+        let (range, roster) = (stay.patient_and_stays(), &self.member(site)?.roster);
+        let listed = roster.starting_at(range.start().0).next();
+        listed.map(Pseudonym).filter(|id| range.contains(id))
     }
 
     /// The stays that `site` has erased by itself. The rest are aliases of stays that its successors have

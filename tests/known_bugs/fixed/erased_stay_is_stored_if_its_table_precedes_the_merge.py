@@ -1,9 +1,7 @@
 """A stay is erased under an emergency number. The next table has it under the patient's own number, and only then does the feed say that the two charts are merged.
-The stay remains stored and in the model.
+The merge must take the copy out of the model. A chart erases nothing, so the copy must wait in a draft, whose approval erases it (promise 113).
 
-It breaks promise 113 (an erased stay does not return under a linked id), if that is to hold in any order.
-The cause is that a site keeps an encounter's id only as a hash with its patient's pseudonym. When the merge comes, it cannot compare the stored stay with the erased one.
-It would be right to keep a hash of the erased stay's id alone, and to erase the copy when the merge comes. With `control`, the merge comes first."""
+With `control`, the merge comes first, and the copy is never stored."""
 
 import sys
 
@@ -24,6 +22,10 @@ def check() -> str:
         merge()
     put(c, "site-1", rows("anna", [1, 2], "V-7781"))
     merge()
+    c.settle()
+    need(c.ask("site-1", "/v1/status")["records"] == 2, "BUG: the erased stay is in the model again")
+    for draft in c.ask("site-1", "/v1/drafts")["drafts"]:
+        c.ask("site-1", f"/v1/drafts/{draft['id']}/approve?wait=complete", {}, expect=202)
     (anna,) = c.ask("site-1", "/v1/erasures/preview", {"patient_ids": ["anna"]})["patients"]
     need(not anna["records"], "BUG: the erased stay is stored under the id that it was merged into")
     return "ok"

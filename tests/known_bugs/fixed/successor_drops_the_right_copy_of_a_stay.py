@@ -1,9 +1,5 @@
 """A stay is stored under two linked ids of one patient, and the office erases the wrong copy. The hospital then gets a successor.
-The successor counts the right copy as `suppressed` and never stores it, although nobody asked to erase it.
-
-It breaks promises 84 and 167.
-Cause: `would_revive` in crates/site/src/stays.rs bars a stay that was erased under a linked id, unless this site stores it already.
-Right: the successor stores the copy that its predecessor had kept.
+The successor must store the right copy, which nobody has asked to erase (promises 84 and 167).
 
 With `control`, the wrong copy is not erased."""
 

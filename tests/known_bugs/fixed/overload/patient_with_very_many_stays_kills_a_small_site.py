@@ -1,9 +1,5 @@
 """One patient id has 240,000 stays of one hour, as when an export has a placeholder for the patient. The site has 640 MiB of memory.
-It aborts when one of those stays is erased. The request lasts, so each later start with that memory aborts too.
-
-It breaks promises 120 (250,000 records of a patient are allowed, and no request kills a site) and 53.
-Cause: `Removal::carry_out` (crates/unlearn/src/stays.rs) decodes the whole chart, which takes about 3 kB for each stay. No limit counts stays.
-Right: one patient needs far less memory, or the load is refused.
+It must stay up when one of those stays is erased (promises 120 and 53).
 
 With `control`, the same number of records is in twelve stays."""
 

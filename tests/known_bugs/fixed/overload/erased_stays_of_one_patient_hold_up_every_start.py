@@ -1,9 +1,5 @@
 """One patient id has 5,000 stays, as an id for unidentified patients may, and 2,000 of them are erased.
-Every later start of that site refuses predictions for many times as long as before, although those erasures are complete.
-
-No promise limits a start, but promise 120 allows a patient this many records.
-Cause: a start looks for each stay that was ever erased, and `Store::may_have_stay` (crates/store/src/erased_stays.rs) decodes all its patient's records each time.
-Right: a patient's records are read once for all of that patient's stays.
+That site's next start must take hardly longer than before.
 
 With `control`, each stay has a patient of its own."""
 

@@ -1,8 +1,4 @@
-"""One stay is erased at a settled site whose members matter. Predictions are refused until its member has been trained again.
-
-It breaks promise 22.
-Cause: `holders_to_reprieve` in crates/state finds holders in the rosters, and a stay's id is on no roster.
-Right: the old member serves until its successor is at hand.
+"""One stay is erased at a settled site whose members matter. The old member must serve until its successor is at hand, so that no prediction is refused (promise 22).
 
 With `control`, the whole patient is erased."""
 
