@@ -4,8 +4,21 @@
 
 **How it showed.** One patient id had 240,000 stays of one hour, which is within the limit of 250,000 records. A site with 640 MiB of memory aborted when one of those stays was erased, and again at each later start.
 
-**The cause,** as read from the code. `Removal::carry_out` in `crates/unlearn/src/stays.rs` decodes the whole chart with its history, which takes about 3 kB for each stay. The limit counts records and not stays, and the removal that follows an erasure takes no room in any lane.
+**The cause.** A removal decodes the whole chart with its history, and the limit counts records and not stays. That took about 4 kB for each stay, most of it needlessly.
 
-**It is open.** No fix has been tried. One patient's memory needs a far lower bound. A limit on a patient's stays would give one.
+**The fix.** These are the site's highest resident sizes for a patient of 60,000 stays. With the same records in twelve stays it is 100 MiB.
 
-**The test.** [Its script](../../tests/known_bugs/overload/patient_with_very_many_stays_kills_a_small_site.py) is an expected failure, which runs only [on demand](../../tests/known_bugs/README.md).
+| change | MiB |
+|---|---|
+| none | 326 |
+| The last loads of a stay's hours are a list, and no map of 750 bytes at least. | 247 |
+| A load compares digests of the history, and keeps no copy. A search for stays decodes no rows, and takes turns with loads. | 219 |
+| The notes are not decoded twice, long maps are packed, and the rows' hashes are dropped before the frame is made. | 215 |
+
+The last step gained less than a heap profile had promised, since the allocator keeps what large buffers have freed.
+
+**What else was weighed.** A limit on a patient's stays would refuse tables that load today, and would not help a site that has such a patient already.
+
+**The test.** [The script](../../tests/known_bugs/fixed/overload/patient_with_very_many_stays_kills_a_small_site.py), which runs [on demand](../../tests/known_bugs/README.md).
+
+**The cost, and what is left.** Each load encodes a patient's history once more, in place of copying it. A stay still takes about 2 kB while its patient is changed.

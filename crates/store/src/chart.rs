@@ -14,6 +14,8 @@ const LABEL_BIT: u64 = 1 << MEASUREMENT_COUNT;
 const MASK_BYTES: usize = (MEASUREMENT_COUNT + 1).div_ceil(8);
 /// The search for a lost checksum has room for no more.
 const OTHER_KEYS_MAX: usize = 32;
+/// With fewer stays, [`pack`] is not worth its time.
+const PACKED_STAYS_MIN: usize = 1_000;
 
 /// A patient's stays, by the keyed hash of their encounter id, which is also the order of training.
 #[derive(Default)]
@@ -103,7 +105,8 @@ impl Chart {
         });
         let dates = self.history.admitted.iter();
         let dates = dates.map(|(&stay, &day)| secret.admission(key_of(stay), day));
-        let mut hashes = Vec::from_iter(rows.chain(removed).chain(dates));
+        let mut hashes = Vec::with_capacity(self.rows() as usize + dates.len());
+        hashes.extend(rows.chain(removed).chain(dates));
         hashes.sort_by_key(|hash| (hash.stay, hash.hour));
         hashes
     }
@@ -192,10 +195,18 @@ impl Chart {
             }
             stays.insert(encounter, rows);
         }
+        pack(&mut stays);
         Some(Self {
             stays,
             ..Self::default()
         })
+    }
+}
+
+/// Nearly halves the memory of a long map that was filled in order, which leaves its nodes half empty.
+pub(crate) fn pack<V>(map: &mut BTreeMap<u128, V>) {
+    if map.len() >= PACKED_STAYS_MIN {
+        *map = std::mem::take(map).into_iter().collect();
     }
 }
 

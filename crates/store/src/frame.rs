@@ -101,15 +101,16 @@ impl Frame {
 
     /// The holding and its corrections.
     pub fn notes(&self) -> (Holding, Corrections) {
-        let (notes, _) = self.decode_notes();
-        (self.summary.holding.clone(), notes.corrections)
+        let (corrections, _) =
+            self.decode_notes(|magic, bytes| Ok(Notes::take_corrections(magic, bytes)?.0));
+        (self.summary.holding.clone(), corrections)
     }
 
-    /// The notes, and the rows that were given up.
-    fn decode_notes(&self) -> (Notes, Chart) {
+    /// A part of the notes, and the rows that were given up.
+    fn decode_notes<T>(&self, part: fn([u8; 4], &[u8]) -> postcard::Result<T>) -> (T, Chart) {
         let mut bytes = &self.notes[..];
         Notes::take_given_up(self.magic, &mut bytes)
-            .and_then(|(given_up, magic)| Some((Notes::decode(magic, bytes).ok()?, given_up)))
+            .and_then(|(given_up, magic)| Some((part(magic, bytes).ok()?, given_up)))
             .expect("the check shows that a store wrote this")
     }
 
@@ -120,9 +121,9 @@ impl Frame {
 
     /// Decodes all the records and their history, for a load to build on.
     pub fn chart_with_history(&self) -> Chart {
-        let (notes, given_up) = self.decode_notes();
+        let (history, given_up) = self.decode_notes(Notes::decode_history);
         let mut chart = Chart {
-            history: notes.history,
+            history,
             ..self.chart()
         };
         chart.history.is_unexplained = self.summary.is_unexplained;
@@ -138,14 +139,9 @@ impl Frame {
     /// The id of each stay of which it has a record or a note.
     pub fn stay_ids(&self) -> BTreeSet<Pseudonym> {
         let mut keys = Chart::decode_keys(&self.body).expect("`Chart::encode` wrote this");
-        let (notes, given_up) = self.decode_notes();
-        keys.extend(
-            given_up
-                .stays
-                .into_keys()
-                .chain(notes.history.noted_stays()),
-        );
-        drop(notes);
+        let (history, given_up) = self.decode_notes(Notes::decode_history);
+        keys.extend(given_up.stays.into_keys().chain(history.noted_stays()));
+        drop(history);
         keys.into_iter()
             .map(|key| self.pseudonym.stay(key))
             .collect()
@@ -202,7 +198,7 @@ impl Frame {
         let (given_up, format) = intact.then(|| Notes::take_given_up(magic, &mut unread))??;
         let (mut holding, likenesses, ages) = Notes::take_for_index(format, &mut &*unread).ok()?;
         holding.has_given_up_rows = given_up.rows() > 0 && !holding.is_withheld() && {
-            let history = Notes::decode(format, unread).ok()?.history;
+            let history = Notes::decode_history(format, unread).ok()?;
             history.set_aside.is_empty() || given_up.has_rows_given_up_in(&history)
         };
         let summary = Summary {
@@ -231,4 +227,41 @@ impl Frame {
 
 fn fingerprint(secret: &Secret, pseudonym: Pseudonym, body: &[u8]) -> u128 {
     secret.short_hash("records", &[&pseudonym.0, body])
+}
+
+#[cfg(test)]
+mod tests {
+    use tamsin_protocol::holding::Load;
+    use tamsin_records::Row;
+
+    use super::*;
+
+    #[test]
+    fn rows_that_are_set_aside_are_not_taken_for_given_up_ones() {
+        let secret = Secret([1; 32]);
+        for given_up in [None, Some((1, 0)), Some((2, 1))] {
+            let mut chart = Chart::default();
+            for stay in [1, 2] {
+                chart.merge(stay, &[0, 1].map(Row::empty));
+            }
+            (chart.history.set_aside, chart.history.given_up) =
+                ([2].into(), given_up.into_iter().collect());
+            let after = &chart.hashes(&secret);
+            let notes = Load {
+                after,
+                ..Load::default()
+            }
+            .holding();
+            let mut bytes = Vec::new();
+            Frame::new(&secret, Pseudonym([3; 16]), 1, &chart, &notes).write(&secret, &mut bytes);
+            let frame = Frame::parse(&secret, &bytes).unwrap();
+            assert_eq!(frame.summary.holding.has_given_up_rows, given_up.is_some());
+            assert_eq!(
+                frame.chart().rows(),
+                2 - u64::from(given_up == Some((1, 0)))
+            );
+            let read = frame.chart_with_history();
+            assert!(read.history == chart.history && read.encode() == chart.encode());
+        }
+    }
 }

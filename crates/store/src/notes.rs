@@ -13,12 +13,14 @@
 //! TRF1: holding | corrections | the history's versions and visits, unless it has none
 //! ```
 
+use std::io::BufWriter;
+
 use serde::Serialize;
 use tamsin_protocol::Holding;
 use tamsin_protocol::holding::Corrections;
 
 use crate::ages::Ages;
-use crate::chart::Chart;
+use crate::chart::{Chart, pack};
 use crate::dates::DateNotes;
 use crate::history::History;
 use crate::likeness::Likeness;
@@ -43,10 +45,7 @@ pub(crate) fn is_unexplained(magic: &[u8]) -> bool {
     magic == FIRST_MAGIC || magic == THIRD_UNEXPLAINED_MAGIC || magic == UNEXPLAINED_MAGIC
 }
 
-pub(crate) struct Notes {
-    pub corrections: Corrections,
-    pub history: History,
-}
+pub(crate) struct Notes;
 
 impl History {
     /// The fields that every frame of this release has.
@@ -87,7 +86,9 @@ impl History {
 }
 
 fn digest(fields: &impl Serialize) -> blake3::Hash {
-    blake3::hash(&postcard::to_stdvec(fields).expect("notes are plain data"))
+    let hasher = postcard::to_io(fields, BufWriter::new(blake3::Hasher::new()));
+    let hasher = hasher.ok().and_then(|buffer| buffer.into_inner().ok());
+    hasher.expect("notes are plain data").finalize()
 }
 
 impl Notes {
@@ -148,9 +149,17 @@ impl Notes {
         Ok((holding, likenesses, ages))
     }
 
-    pub fn decode(magic: [u8; 4], mut bytes: &[u8]) -> postcard::Result<Self> {
+    /// The corrections, and the bytes after them.
+    pub fn take_corrections(
+        magic: [u8; 4],
+        mut bytes: &[u8],
+    ) -> postcard::Result<(Corrections, &[u8])> {
         Self::take_for_index(magic, &mut bytes)?;
-        let (corrections, mut rest) = postcard::take_from_bytes(bytes)?;
+        postcard::take_from_bytes(bytes)
+    }
+
+    pub fn decode_history(magic: [u8; 4], bytes: &[u8]) -> postcard::Result<History> {
+        let (_, mut rest) = Self::take_corrections(magic, bytes)?;
         let mut history = History::default();
         if magic == MAGIC || magic == THIRD_MAGIC {
             (history, rest) = postcard::take_from_bytes(rest)?;
@@ -202,10 +211,13 @@ impl Notes {
         if magic != MAGIC {
             history.infer_stated_hours();
         }
+        pack(&mut history.times);
+        pack(&mut history.sendings);
+        pack(&mut history.likenesses);
+        pack(&mut history.later_likenesses);
+        pack(&mut history.stated);
+        pack(&mut history.names);
         history.may_have_padding |= magic == FIRST_MAGIC || magic == SECOND_MAGIC;
-        Ok(Self {
-            corrections,
-            history,
-        })
+        Ok(history)
     }
 }

@@ -596,8 +596,11 @@ impl Loader {
                 store.index.write().give_up(pseudonym);
             }
         }
+        let is_empty = after.is_empty();
+        // The frame of a patient with very many stays needs this memory.
+        drop((after, with_erased_stays, keys, stored.before));
         let frame = store.frame(pseudonym, &chart, &notes);
-        if after.is_empty() {
+        if is_empty {
             store
                 .index
                 .write()
@@ -610,7 +613,7 @@ impl Loader {
             && store.is_fully_held(pseudonym);
         // A patient whose last stay is erased keeps an empty frame, whose holding shows that no record
         // was lost.
-        let needs_frame = !after.is_empty() || old.is_some() || has_rivals;
+        let needs_frame = !is_empty || old.is_some() || has_rivals;
         Ok(Some(Merged {
             frame,
             before: old.map_or(Before::Nothing, Before::Records),

@@ -233,3 +233,38 @@ fn any_order_of_erasing_stays_and_patients_loading_setting_aside_and_restarting_
         }
     });
 }
+
+#[test]
+fn a_start_reads_a_patients_records_once_for_all_their_erased_stays() {
+    let setup = Setup::subtracted(1, 1);
+    let calls = |stays: u128| {
+        let disk = Stepped::holding(&setup, 0..12).disk.after_kill();
+        let mut site = start_after_erasure(&setup, disk);
+        let erased = Vec::from_iter((0..stays).map(|key| pseudonym(2).stay(key)));
+        site.scheduler.attested(&erased);
+        site.settle();
+        site.disk.state().calls
+    };
+    assert_eq!(calls(1), calls(100));
+}
+
+#[test]
+fn a_stay_that_is_set_aside_keeps_its_records_and_stays_out_of_the_model_after_a_restart() {
+    both_ways(2, 3, |setup| {
+        let mut site = holding_the_stay(&setup);
+        let with_it = site.contribution.clone();
+        for (is_aside, expected) in [
+            (true, Some(setup.twin_of(0..12).contribution)),
+            (false, with_it),
+        ] {
+            let stays_aside = &site.scheduler.resources.stays_aside;
+            stays_aside.set([(pseudonym(STAY), is_aside)]);
+            site.scheduler.load(vec![patient(2, 0)]).unwrap();
+            site.restart(Some(site.disk.after_kill()));
+            site.settle();
+            assert_eq!(site.contribution, expected);
+            assert!(on_disk(&site.disk).contains(&STAY));
+            assert!(site.scheduler.holding(pseudonym(2)).unwrap().is_whole());
+        }
+    });
+}
