@@ -1,6 +1,6 @@
 # An erased stay was stored if its table preceded the merge
 
-**Found by.** An outside test of persons, and left open by [the fix for the other order](erased_stay_returns_under_the_merged_id_of_a_patient_of_two_hospitals.md).
+**Found by.** It was left open by [the fix for the other order](erased_stay_returns_under_the_merged_id_of_a_patient_of_two_hospitals.md).
 
 **How it showed.** A stay was erased under an emergency number. The next table had it under the patient's own number, and only then were the two charts merged. The copy stayed in the model, and nobody was told.
 

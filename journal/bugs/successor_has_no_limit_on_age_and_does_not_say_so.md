@@ -1,6 +1,6 @@
 # A successor had no limit on age, and did not say so
 
-**Found by.** An outside test of the operator's tools.
+**Found by.** The outside tests of [d5d8d780](../reviews/outside-tests-of-d5d8d780.md) and of [0718e156](../reviews/outside-tests-of-0718e156.md).
 
 **How it showed.** A hospital with a limit on the age of its stays got a successor. No old stay left any more, and neither the status nor the guide said why.
 

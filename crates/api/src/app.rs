@@ -1,6 +1,6 @@
 //! The state that a site's routes share.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::num::NonZeroU8;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64};
@@ -19,7 +19,6 @@ use crate::fetches::Fetches;
 use crate::list_looks::ListLooks;
 use crate::metrics::Requests;
 use crate::sign_in::SignIn;
-use crate::workflows::returned_stays;
 
 /// What every route of a site can reach.
 pub type App = Arc<AppState>;
@@ -40,7 +39,7 @@ pub struct AppState {
     pub list_looks: ListLooks,
     pub list_turn: ListTurn,
     pub retention: Enforcement,
-    pub returned_stays: returned_stays::Memory,
+    pub returned_stays: ReturnedStays,
     /// The columns that the federation's records have.
     pub columns: Columns,
     /// Which FHIR codes are which measurements, at this hospital.
@@ -82,6 +81,23 @@ pub struct Enforcement {
     pub obstacle: tokio::sync::watch::Sender<Option<String>>,
     /// Each caller's last preview.
     pub previews: Mutex<HashMap<String, ShownStays>>,
+}
+
+/// What the routes share with the task that looks for erased stays under linked ids.
+#[derive(Default)]
+pub struct ReturnedStays {
+    /// For each stay that has had a draft, whether the disk is known to have it as set aside or as taken back.
+    pub settled: Mutex<BTreeMap<Pseudonym, bool>>,
+    /// Found by the first load that needs them.
+    pub unnamed: Mutex<Option<UnnamedStays>>,
+}
+
+/// The erased stays whose names the trail lacks, as after an earlier release or a predecessor has erased them.
+pub struct UnnamedStays {
+    /// One of each patient.
+    pub stays: Vec<Pseudonym>,
+    /// Those of their patients whom a predecessor has.
+    pub inherited: BTreeSet<Pseudonym>,
 }
 
 /// The years of a limit that was previewed, the stays that it would remove, and the preview's review.

@@ -3,7 +3,7 @@
 //! The stay and the link can come in either order, so each is followed by a look for the other. The site also
 //! looks at each start and now and then, since another hospital can make the link and a look can fail.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::iter::zip;
 use std::time::Duration;
 
@@ -11,10 +11,9 @@ use itertools::Itertools;
 use tamsin_protocol::Pseudonym;
 use tamsin_records::Stay;
 use tamsin_site::Returned;
-use tokio::sync::Mutex;
 use tokio::time::sleep;
 
-use crate::app::App;
+use crate::app::{App, UnnamedStays};
 use crate::pools;
 use crate::problem::Result;
 
@@ -26,22 +25,6 @@ const EVERYONE: std::ops::RangeInclusive<Pseudonym> = Pseudonym([0; 16])..=Pseud
 
 /// Each new stay costs a hash for each patient who has an erased stay without a name, unless there are more.
 const UNNAMED_MAX: usize = 1_000;
-
-/// What the routes share with [`watch`].
-#[derive(Default)]
-pub struct Memory {
-    /// For each stay that has had a draft, whether the disk is known to have it as set aside or as taken back.
-    settled: Mutex<BTreeMap<Pseudonym, bool>>,
-    unnamed: Mutex<Option<Unnamed>>,
-}
-
-/// The erased stays whose names the trail lacks, as after an earlier release or a predecessor has erased them.
-struct Unnamed {
-    /// One of each patient.
-    stays: Vec<Pseudonym>,
-    /// Those of their patients whom a predecessor has.
-    inherited: BTreeSet<Pseudonym>,
-}
 
 async fn patients_of_unnamed(app: &App) -> Result<BTreeSet<Pseudonym>> {
     let (mut cache, engine) = (app.returned_stays.unnamed.lock().await, app.site.engine());
@@ -62,7 +45,7 @@ async fn patients_of_unnamed(app: &App) -> Result<BTreeSet<Pseudonym>> {
                 .site
                 .held_by_predecessors(stays.iter().copied().collect())
                 .await?;
-            unknown.insert(Unnamed { stays, inherited })
+            unknown.insert(UnnamedStays { stays, inherited })
         }
     };
     Ok(&engine.patients_of_stays(&unnamed.stays) | &unnamed.inherited)
