@@ -43,6 +43,12 @@ impl Site {
             .await
     }
 
+    /// Whether this site has succeeded another.
+    pub fn is_successor(&self) -> bool {
+        let (systems, own) = (self.known_systems(), self.config.id);
+        (1..own.0).any(|earlier| systems.is_same_hospital(SiteId(earlier), own))
+    }
+
     /// Refuses while this site lacks the secret of a predecessor that has erased single stays, unless its
     /// operator has declared that secret lost.
     pub(crate) async fn ensure_former_secrets(&self) -> Result<(), Error> {
@@ -70,6 +76,25 @@ impl Site {
             }
         }
         Ok(())
+    }
+
+    /// Those of the `patients` whom a predecessor may hold, or may have held until it was emptied. A stay's id
+    /// stands for its patient.
+    pub async fn held_by_predecessors(
+        &self,
+        patients: BTreeSet<Pseudonym>,
+    ) -> Result<BTreeSet<Pseudonym>, Error> {
+        let mut held = BTreeSet::new();
+        if patients.is_empty() || self.predecessors().await?.is_empty() {
+            return Ok(held);
+        }
+        for some in Vec::from_iter(patients).chunks(CALL_PATIENTS_MAX) {
+            match self.ask(Query::FormerHolders(some.to_vec())).await? {
+                Answer::FormerHolders(all) => held.extend(all.into_iter().flat_map(|it| it.2)),
+                other => return Err(other.into()),
+            }
+        }
+        Ok(held)
     }
 
     /// Takes out of `stays` those whose erasure would be refused for a predecessor's sake, and says why.

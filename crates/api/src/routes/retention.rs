@@ -27,7 +27,7 @@ use crate::review::fingerprint;
 use crate::workflows::due_stays::{
     Judgement, due_stays, limit_in_force, old_stays, today, waiting_batches,
 };
-use crate::workflows::follower;
+use crate::workflows::{follower, returned_stays};
 
 /// Rewriting this many patients' records holds up other erasures at the site only briefly.
 const BATCH_STAYS_MAX: usize = 2_000;
@@ -214,7 +214,7 @@ async fn ensure_shown(
     ))
 }
 
-/// What to tell an operator if due stays cannot leave, or if the site may have forgotten a limit and holds
+/// What to tell an operator if due stays cannot leave, or if the site may have lost a limit or its predecessor's, and holds
 /// a stay that one could erase.
 pub fn trouble(app: &App) -> Option<String> {
     if let Some(reason) = &*app.retention.obstacle.borrow() {
@@ -222,11 +222,19 @@ pub fn trouble(app: &App) -> Option<String> {
             "some stays are kept past the limit on their age; of those, {reason}"
         ));
     }
+    let doubt = if app.office.may_have_lost_limit() {
+        "the audit trail has lost events in which a limit on their age may have been set"
+    } else if !app.office.has_decided_on_limit() && app.site.is_successor() {
+        "this site cannot tell whether the one that it succeeds had a limit on their age"
+    } else {
+        return None;
+    };
     let a_year_ago = Day::of_time(Timestamp::now().0).years_earlier(1);
-    (app.office.may_have_lost_limit() && app.site.engine().has_stay_before(a_year_ago)).then(|| {
-        "no old stay is leaving, and the audit trail has lost events in which a limit on their age may \
-         have been set; set it again with `tamsin retention`, or confirm with `--lift` that there is none"
-            .into()
+    app.site.engine().has_stay_before(a_year_ago).then(|| {
+        format!(
+            "no old stay is leaving, and {doubt}; set it again with `tamsin retention`, or confirm with \
+             `--lift` that there is none"
+        )
     })
 }
 
@@ -290,6 +298,7 @@ async fn erase_old_stays(app: &App) -> Result<Option<String>> {
             app.office.needs_approval(&limit.set_by, &all)
         };
         let options = Options::waiting_for(shapes::State::Accepted).draft_only(draft_only);
+        returned_stays::note_names(app, &limit.set_by, &batch).await?;
         let outcome = ask_by_id(app, &limit.set_by, reference, batch.clone(), None, options).await;
         drop(judgement);
         match outcome {
