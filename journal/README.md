@@ -40,6 +40,7 @@ A figure is of the commit named beside it, and [the benchmarks](../docs/benchmar
 
 ### Bugs at the limits
 
+- [What happens to a stay that matches an erased one under a linked id?](decisions/an-erased-stay-under-a-linked-id.md)
 - [What does a restored hub assume of its earlier self?](decisions/a-hub-that-has-moved.md)
 - [A loss that is measured](decisions/a-loss-that-is-measured.md)
 - [What must a halt wait for?](decisions/what-a-halt-must-wait-for.md)

@@ -7,10 +7,6 @@ There is one page for each bug: how it showed, its cause, the fix and its test, 
 These are among the [known issues](../../README.md#known-issues) and the [limits](../../docs/limits.md). Most are fixed in part, and their pages say what remains.
 
 - [A copy of a site's folder without its data brings back an erased patient's standby](snapshot_or_emptied_copy_brings_back_an_erased_patients_standby.md)
-- [An erased stay is not handed over](erased_stay_is_not_handed_over.md)
-- [A successor drops the right copy of a stay](successor_drops_the_right_copy_of_a_stay.md)
-- [A patient with very many stays kills a small site](patient_with_very_many_stays_kills_a_small_site.md)
-- [Erased stays of one patient hold up every start](erased_stays_of_one_patient_hold_up_every_start.md)
 - [A restored, removed hospital never rejoins a recovered ledger](restored_removed_hospital_never_rejoins.md)
 - [An erased patient's date of birth can be guessed](erased_patients_date_of_birth_can_be_guessed.md)
 - [Without a base, a storm's fence waits for members](../decisions/members-travel-apart.md#what-it-gained)
@@ -35,6 +31,8 @@ These are among the [known issues](../../README.md#known-issues) and the [limits
 
 ## Fixed
 
+- [An erased stay was stored if its table preceded the merge](erased_stay_is_stored_if_its_table_precedes_the_merge.md)
+- [A successor had no limit on age, and did not say so](successor_has_no_limit_on_age_and_does_not_say_so.md)
 - [A backup lacked the membership that only the mirror had](backup_lacks_the_membership_that_only_the_mirror_has.md)
 - [A checkpoint that rotted failed every audit until a restart](checkpoint_that_rots_fails_audits_until_a_restart.md)
 - [The console said that a list had failed, after it was erased](console_says_did_not_work_after_it_has_erased.md)
@@ -42,6 +40,8 @@ These are among the [known issues](../../README.md#known-issues) and the [limits
 - [A site with a damaged `standby.json` refuses predictions](damaged_standby_refuses_predictions.md)
 - [An earlier model spec trusted a low score](earlier_model_spec_trusts_a_low_score.md)
 - [An emptied site needs memory for all its erasures](emptied_site_needs_memory_for_all_its_erasures.md)
+- [An erased stay is not handed over](erased_stay_is_not_handed_over.md)
+- [Erased stays of one patient hold up every start](erased_stays_of_one_patient_hold_up_every_start.md)
 - [Behind nginx, a part of an export passed for the whole](export_cut_behind_nginx_passes_for_whole.md)
 - [`tamsin load` missed two faults until it had stored records](fhir_stay_over_the_limit_is_loaded_in_part.md)
 - [A hospital without its keys keeps every erasure open](hospital_without_keys_keeps_every_erasure_open.md)
@@ -50,12 +50,14 @@ These are among the [known issues](../../README.md#known-issues) and the [limits
 - [`tamsin load` exited with 0 when a correction needed a time](load_exits_with_0_when_a_correction_needs_a_time.md)
 - [A long recovery looks stuck](long_recovery_looks_stuck.md)
 - [A lost ledger stops a large federation for long](lost_ledger_stops_a_large_federation_for_long.md)
+- [A patient with very many stays kills a small site](patient_with_very_many_stays_kills_a_small_site.md)
 - [`tamsin predict` parted a stay whose patient was spelt in two ways](predict_parts_a_stay_with_two_spellings.md)
 - [A `.psv` file of many encounters became one patient](psv_file_of_many_encounters_becomes_one_patient.md)
 - [A returning holder of widely linked patients stopped every hospital](returning_holder_of_widely_linked_patients_stops_every_hospital.md)
 - [A site that started itself again left its worker as a zombie](site_that_starts_again_leaves_a_zombie.md)
 - [The commands gave up on a slow line, however steadily it flowed](slow_line_never_gets_the_trail.md)
 - [A snapshot of a site's disk brings back a standby that it had removed](snapshot_brings_back_a_removed_standby.md)
+- [A successor drops the right copy of a stay](successor_drops_the_right_copy_of_a_stay.md)
 - [A successor refuses a deposit that is sent again](successor_refuses_a_deposit_that_is_sent_again.md)
 - [A tab showed one person, and erased as another](tab_keeps_anns_name_and_list_after_bob_signs_in.md)
 - [A table took an id in curly quotation marks or brackets](table_takes_an_id_in_curly_quotes_or_brackets.md)
