@@ -17,7 +17,6 @@ use tamsin_state::{Guard, KEEPERS_MAX, State, is_quorum, lease_witnesses, quorum
 use super::continuity::Continuity;
 use super::flight::Flight;
 use super::pages::{Load, Pages};
-use super::progress::Progress;
 use super::spares::{self, PROMPT_MS, SPARE_WAIT_MS};
 use crate::settings::GRACE_MS;
 
@@ -103,7 +102,6 @@ pub(crate) struct Keeping {
     savers: BTreeMap<SiteId, Saver>,
     pages: Pages,
     pub(crate) continuity: Continuity,
-    pub(crate) progress: Progress,
     /// How far a quorum of keepers has saved the history.
     pub(super) kept: Mark,
     /// The same for replies about erasures that [need no later batch](State::needs_no_later_batch) of the era.
@@ -132,7 +130,6 @@ impl Keeping {
             savers: BTreeMap::new(),
             pages: Pages::new(key, state.reach()),
             continuity: Continuity::new(state, now),
-            progress: Progress::default(),
             kept: Mark { size, reach },
             kept_of_newest: Mark { size, reach },
             has_inherited: false,
@@ -370,9 +367,11 @@ impl Keeping {
         })
     }
 
-    /// Whether a quorum has saved a copy of every request so far.
-    pub(crate) fn has_every_request(&self, state: &State) -> bool {
-        self.kept.reach.requests >= state.reach().requests
+    /// A quorum has saved the request of every erasure before this index. Amendments count as requests, so
+    /// it may have saved a few more.
+    pub(crate) fn first_unsaved(&self, state: &State) -> usize {
+        let unsaved = (state.reach().requests).saturating_sub(self.kept.reach.requests);
+        state.erasures().all().len().saturating_sub(unsaved)
     }
 
     /// How many changes a quorum has yet to save a copy of.

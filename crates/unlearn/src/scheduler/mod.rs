@@ -129,6 +129,7 @@ impl Scheduler {
             site,
             secret,
             named_aliases: Default::default(),
+            stays_aside: Default::default(),
             runs_since_boot: Default::default(),
             former_secrets: Vec::from_iter(settings.former_secrets.iter().copied().map(Secret)),
             store,
@@ -410,6 +411,10 @@ impl Scheduler {
             .drop_dismissed()
             .into_iter()
             .for_each(|lineage| self.erasures.stop_awaiting(lineage));
+        if self.resources.checkpoint_store.take_new_damage() {
+            self.contributed.mend();
+            (lineages.active.iter_mut()).for_each(|lineage| lineage.trainer.remake_rotten());
+        }
         self.drop_damaged(lineages);
         self.take_back_readable(lineages);
         self.take_in_removal(lineages, now);
