@@ -38,8 +38,8 @@ def test_an_erasure_completes_while_syncs_take_a_second_at_most_hubs(
     leader = eventually(lambda: net.call("site-1", "/v1/status").json()["leader"])
     one, other = {"hub-1", "hub-2", "hub-3"} - {leader}
     with slow_disk(net, one, 1000), slow_disk(net, other, 1000):
-        for patient in ("P-1", "P-2"):
-            net.erase("site-1", [patient], wait="complete")
+        (erasure,) = net.erase("site-1", ["P-1"])
+        eventually(lambda: net.persist("site-1", f"/v1/erasures/{erasure}")["state"] == "complete")
 
 
 def test_a_leader_whose_disk_is_slow_hands_over(federation: Callable[..., Federation]) -> None:

@@ -6,7 +6,7 @@
 
 **Cause.** Each round of upkeep begins with a write, so it never got as far as trimming and compacting. Nothing shrank the members' files or lifted the alarm.
 
-**Fix.** A hub that etcd refuses for lack of room says so in its log, compacts etcd, defragments each member, and lifts the alarms for space (`ledger/src/etcd/quota.rs`). It tries that at most every ten seconds. It leaves other alarms alone, and so it does an external etcd that does not name its federation.
+**Fix.** A hub that etcd refuses for lack of room says so in its log, compacts etcd, defragments each member, and lifts the alarms for space (`ledger/src/etcd/quota.rs`). It waits ten seconds after each try. At first it counted those from the try's start, so a long defragmentation was followed by the next at once. It leaves other alarms alone, and so it does an external etcd that does not name its federation.
 
 **Test.** `an_etcd_that_has_reached_its_quota_takes_writes_again_without_an_operator`.
 

@@ -8,7 +8,6 @@
 
 **The fix.** It is that of [the members of two clusters](members_of_two_etcd_clusters_wait_for_ever.md).
 
-**What is left.** If a clock was set back between the clusters, or d5d8d780 founded the newer one, the sound member is still given up. The hubs then found another cluster from the longest archive, once all are up.
-Only the generations say which of two clusters is the later, and ignoring them could lose entries. [Its script](../../tests/known_bugs/ledger/sound_hub_gives_up_after_its_clock_went_back.py) is an expected failure, and demands that the quorum returns.
+That fix rested on the clock, which [was not enough](sound_hub_gives_up_after_its_clock_went_back.md).
 
 **The test.** The test is [its script](../../tests/known_bugs/fixed/old_snapshot_of_one_hub_makes_a_sound_hub_give_up.py), which its finder saw fail.
