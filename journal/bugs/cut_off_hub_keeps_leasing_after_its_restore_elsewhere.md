@@ -6,7 +6,7 @@
 
 **The cause.** A leader renews the lease of a site that still holds one, without any keeper, so that predictions outlast an outage of the keepers. The restored hub assumed that every earlier lease ends within one lease. Each rule is sound only without the other.
 
-**The fix.** A hub notes the machine and the folder in which it runs. If it finds itself elsewhere with a ledger from a copy, it writes `Moved`, and no fence is written until each hospital has signed one of its heads, or an operator runs `tamsin recover --old-hubs-off`. [The decision](../decisions/a-hub-that-has-moved.md) has the other options.
+**The fix.** A hub notes the machine and the folder in which it runs. If it starts a ledger elsewhere, it writes `Moved`, and no fence is written until each hospital has signed one of its heads, or an operator runs `tamsin recover --old-hubs-off`. [The decision](../decisions/a-hub-that-has-moved.md) has the other options.
 
 **The tests.** [`old_hubs`](../../crates/hub-rules/tests/leader/old_hubs.rs) runs the rules, and has the old behaviour as its control. [The script](../../tests/known_bugs/fixed/cut_off_hub_keeps_leasing_after_its_restore_elsewhere.py) runs the case on real processes.
 

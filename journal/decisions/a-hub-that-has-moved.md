@@ -25,4 +25,14 @@ The options were argued, and only the last was built.
 **A wrong guess.** We first took the file for enough. But a hub that starts again on a machine which it had left finds its own place there, while its later self may be running. So every site keeps a receipt for each move, and a recovery that gets back one which the ledger lacks begins the wait too.
 The price is that a backup from before a move waits even if it is restored in place, and so does an emptied hub that has ever moved.
 
+**Three holes that an outside test found.** Each gave a wrong `fenced` on real processes.
+
+| hole | what closed it |
+|---|---|
+| We had only kept the leader from writing `Fence`. An erasure of a patient whom the ledger does not know needs no such event, and after a nightly backup that is the usual case. | The move now begins the same hold as [a lost lease](../../crates/state/src/across/serving/lost_leases.rs), at the one place where the state marks a fence. It ends only once the old hubs' last leases have run out. |
+| A block copy of a volume keeps its stamp, and shows no loss if the old hub has written nothing since. | Every cold start at another place is a move. A folder that names no place counts only if the ledger is a copy, so that an upgrade needs no word. |
+| A second move forgot a hospital that had been removed during the first wait. | A hospital that is awaited stays so. |
+
+The second has a price. A container that gets another host name counts as moved, so a hospital that is down at its start holds up the fences.
+
 **What is left.** A clone of a whole machine, with the same id, name and path, has no way to see that it is not the original.

@@ -30,6 +30,7 @@ mod limited_linking;
 mod linking;
 mod listing;
 mod long_linking;
+mod moving;
 mod output;
 mod overlap;
 mod overview;
@@ -241,16 +242,6 @@ impl Hub {
     /// Whether the ledger, as far as this hub has read, is whole or else says what it lost.
     pub fn trusts_ledger(&self) -> bool {
         self.witnessed && !self.is_doubting && self.state.to_vouch_for().is_none()
-    }
-
-    /// Ends [`Precautions::has_moved`] if no hospital can be left with this hub's old machine, and returns whether
-    /// it has. Call this only when the hub has read the whole ledger.
-    pub fn settles_in(&mut self) -> bool {
-        let state = &self.state;
-        let is_open = state.is_surveying() || state.is_halted() || state.waits_for_old_hubs();
-        let settles = self.precautions.has_moved && self.trusts_ledger() && !is_open;
-        self.precautions.has_moved &= !settles;
-        settles
     }
 
     /// Whether the driver should read the ledger and call [`Hub::observe`].
@@ -489,9 +480,7 @@ impl Hub {
         }
         let (vacancy_wait_ms, handicap_ms) = (self.wait_for_vacancy_ms(), self.handicap_ms());
         // No other hub knows of this one's move, so it takes over to say so.
-        let must_note_move = self.precautions.has_moved
-            && (self.state.is_restored() || self.state.is_halted())
-            && !self.state.moves().contains(&self.settings.run);
+        let must_note_move = self.must_note_move();
         let vacancy_wait_ms = must_note_move.then_some(0).or(vacancy_wait_ms);
         let events = match &mut self.role {
             _ if self.stopping.is_some() => self.last_events(now)?,

@@ -2,13 +2,13 @@
 //!
 //! A folder on a machine holds one process. So a hub that was restored in its place knows that its earlier self is
 //! dead, and one that was restored anywhere else does not. The place is noted beside `data/`, so that it outlasts a
-//! loss of the ledger. Whatever cannot be read or written counts as a move.
+//! loss of the ledger. A note that cannot be read counts as a move.
 
 use std::fs;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
-use tamsin_protocol::Digest;
+use tamsin_protocol::{Digest, LastPlace};
 
 const NAME: &str = "place";
 
@@ -16,6 +16,7 @@ const NAME: &str = "place";
 pub(crate) struct NewPlace {
     path: PathBuf,
     name: String,
+    pub(crate) last: LastPlace,
 }
 
 impl NewPlace {
@@ -32,8 +33,12 @@ impl NewPlace {
         let parts = [&machine, &host, folder.as_os_str().as_encoded_bytes()];
         let name = format!("{}\n", Digest::of("place of a hub", &parts));
         let path = folder.join(NAME);
-        let is_noted = is_known && fs::read_to_string(&path).is_ok_and(|noted| noted == name);
-        (!is_noted).then_some(Self { path, name })
+        let last = match tamsin_files::if_present(fs::read_to_string(&path)) {
+            Ok(Some(noted)) if is_known && noted == name => return None,
+            Ok(None) => LastPlace::Unknown,
+            _ => LastPlace::Elsewhere,
+        };
+        Some(Self { path, name, last })
     }
 
     /// Call this once no hub can be left at the old place, as far as any hospital is concerned.
@@ -53,11 +58,11 @@ mod tests {
     #[test]
     fn only_the_folder_in_which_a_hub_has_settled_is_its_place() {
         let [here, elsewhere] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-        let is_new = |folder: &Path| NewPlace::of(&folder.join("data")).is_some();
-        assert!(is_new(here.path()));
+        let last = |folder: &Path| NewPlace::of(&folder.join("data")).map(|it| it.last);
+        assert_eq!(last(here.path()), Some(LastPlace::Unknown));
         NewPlace::of(&here.path().join("data")).unwrap().settle();
         fs::copy(here.path().join(NAME), elsewhere.path().join(NAME)).unwrap();
-        assert!(!is_new(here.path()));
-        assert!(is_new(elsewhere.path()));
+        assert_eq!(last(here.path()), None);
+        assert_eq!(last(elsewhere.path()), Some(LastPlace::Elsewhere));
     }
 }

@@ -408,7 +408,7 @@ impl HubConfig {
                 waits_for_all_sites: settings.wait_for_all_sites,
                 fail_together: settings.fail_together,
                 may_have_run_before: true,
-                has_moved: true,
+                last_place: tamsin_protocol::LastPlace::Unknown,
             },
             list_covers_from_bytes: (settings.list_covers_from_kib).map(|kib| (kib as usize) << 10),
             plan,

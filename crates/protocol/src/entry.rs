@@ -325,7 +325,7 @@ pub enum Event {
     /// A recovery goes on without a member that may hold a longer lease than this log knows of. No
     /// erasure is fenced until [`Event::ReleaseFences`].
     HoldFences,
-    /// Any such lease has run out.
+    /// Any such lease has run out, and so has any from the hubs' [old machines](Event::Moved).
     ReleaseFences,
     /// A site has given back a receipt for holds that lost entries began or ended.
     EarlierFenceHolds(FenceHolds),

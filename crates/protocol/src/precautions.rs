@@ -13,6 +13,18 @@ pub struct Precautions {
     /// Whether the hub lacks the permit for the federation's first start. An empty ledger then counts
     /// as one that was lost, and waits for every founder.
     pub may_have_run_before: bool,
-    /// Whether the hub may have run somewhere else before, and may still be running there.
-    pub has_moved: bool,
+    /// Where the hub last ran. It may still be running there, unless that is here.
+    pub last_place: LastPlace,
+}
+
+/// What a hub's folder says of where that hub last ran.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum LastPlace {
+    /// On this machine and in this folder.
+    #[default]
+    Here,
+    /// Nothing, as at a first start or after an upgrade. That counts as a move only if the ledger is a copy.
+    Unknown,
+    /// Anywhere else.
+    Elsewhere,
 }

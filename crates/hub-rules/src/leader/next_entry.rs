@@ -107,7 +107,7 @@ impl LeaderState {
             if state.erasures().has_unjudged() {
                 entry.events.push(Event::Judge(STEP_ERASURES));
             }
-            if self.evidence.may_release_fences(state, now) {
+            if self.may_release_fences(state, now) {
                 entry.events.push(Event::ReleaseFences);
             } else if !state.holds_fences() {
                 entry.events.extend(self.leases.fence(state, now));

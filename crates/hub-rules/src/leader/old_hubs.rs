@@ -7,6 +7,15 @@ use tamsin_state::State;
 use super::LeaderState;
 
 impl LeaderState {
+    /// Whether fences are held, for a lost lease or for the old hubs, and neither reason is left.
+    pub(super) fn may_release_fences(&self, state: &State, now: Millis) -> bool {
+        let is_due = match state.holds_fences() {
+            true => self.evidence.may_release_fences(state, now),
+            false => state.waits_for_old_hubs(),
+        };
+        is_due && !state.may_old_hubs_lease()
+    }
+
     /// The event for the hospitals that no old hub can give another lease, if there are any more.
     pub(super) fn leave_old_hubs(&mut self, state: &State, now: Millis) -> Option<Event> {
         if !state.waits_for_old_hubs() {

@@ -18,7 +18,10 @@ fn past() -> Script {
 
 fn moved(mut hub: Hub, has_moved: bool) -> Hub {
     hub.take_precautions(Precautions {
-        has_moved,
+        last_place: match has_moved {
+            true => LastPlace::Elsewhere,
+            false => LastPlace::Here,
+        },
         ..Precautions::default()
     });
     hub
@@ -85,20 +88,72 @@ fn the_operators_word_ends_the_wait_one_lease_later() {
     assert_eq!(script.stage(), Stage::Fenced);
 }
 
-/// The stage of a request after `hub` has started on the past, and has recovered `lost` without the holder.
-fn stage_after_recovering(hub: Hub, lost: &Script) -> Stage {
-    let mut script = Script::of(hub, &past().entries);
+/// Recovers `lost` without the holder.
+fn recover(script: &mut Script, lost: &Script) {
     OTHERS.iter().for_each(|&it| script.show(lost.memory(it)));
     script.pass(LEASE_MS + 500, &[]);
     for site in OTHERS {
         script.call(site, Call::RestoreRequests(lost.readable(site)));
-        vouch(&mut script, site, &[AWAY]);
+        vouch(script, site, &[AWAY]);
     }
     script.pass(2 * LEASE_MS, &[]);
     (OTHERS.iter()).for_each(|&site| script.hello(site, 0, None));
+}
+
+/// The stage of a request after `hub` has started on the past, and has recovered `lost`.
+fn stage_after_recovering(hub: Hub, lost: &Script) -> Stage {
+    let mut script = Script::of(hub, &past().entries);
+    recover(&mut script, lost);
     script.erase();
     run(&mut script, 3 * LEASE_MS, &OTHERS);
     script.stage()
+}
+
+/// The old hub serves a patient whom the holder has loaded since the backup, and renews that lease until it is
+/// switched off. No erasure of the new hub may be fenced before that lease has ended, whatever its ledger knows.
+#[test]
+fn no_fence_precedes_the_end_of_the_old_hubs_last_lease() {
+    let backup = Script::founded(AWAY);
+    for (is_copy, is_recovered) in [(true, true), (true, false), (false, true), (false, false)] {
+        let mut old = Script::founded(AWAY);
+        old.enrol(AWAY, PATIENT);
+        let hub = moved(unvouched_hub(1, 1, AWAY, is_copy), true);
+        let mut new = Script::of(hub, &backup.entries);
+        new.bookmarks.clone_from(&backup.bookmarks);
+        match is_recovered {
+            true => recover(&mut new, &old),
+            false => OTHERS
+                .iter()
+                .for_each(|&it| new.show(hello_of(&backup, it))),
+        }
+        new.pass(3_200, &[]);
+        new.erase();
+        let switched_off_at = new.now + 3 * LEASE_MS;
+        let mut leased_until = 0;
+        while new.now < switched_off_at + 2 * LEASE_MS {
+            old.said.clear();
+            old.pass(200, &[AWAY]);
+            let is_lease = |(_, said): &(_, ToSite)| matches!(said, ToSite::Grant { .. });
+            if new.now >= switched_off_at {
+                new.say(1, ToHub::OldHubsOff);
+            } else if old.said.iter().any(is_lease) {
+                leased_until = new.now + LEASE_MS;
+            }
+            run(&mut new, 200, &OTHERS);
+            assert!(new.stage() == Stage::Accepted || new.now >= leased_until);
+        }
+        assert!(leased_until > switched_off_at && new.stage() >= Stage::Fenced);
+    }
+}
+
+#[test]
+fn a_second_move_still_waits_for_a_hospital_that_was_removed_after_the_first() {
+    let mut first = restored(true);
+    assert_eq!(first.decide(1, removal(AWAY)), Some(Reply::Done));
+    let events = vec![Event::Moved(7)];
+    first.entries.push(Entry { time_ms: 0, events });
+    let second = Script::of(hub(1, 1, AWAY, true), &first.entries);
+    assert!(second.hub.state().may_be_with_old_hubs(SiteId(AWAY)));
 }
 
 /// A clone of a whole disk passes for the original, until a hospital shows what it lacks.

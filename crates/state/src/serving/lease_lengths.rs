@@ -45,6 +45,6 @@ pub(crate) struct LostLeases {
     pub(crate) moves: BTreeSet<u64>,
     /// The entry of the last move, or zero.
     pub(crate) moved_at: LogIndex,
-    /// The hospitals that have left the old hubs since then, unless all have.
+    /// The hospitals that have left the old hubs since then, until the fences are released.
     pub(crate) left_old_hubs: Option<BTreeSet<SiteId>>,
 }

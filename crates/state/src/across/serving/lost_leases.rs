@@ -111,7 +111,10 @@ impl State {
     }
 
     pub(crate) fn release_fences(&mut self, log_index: LogIndex) {
-        self.serving.lost_leases.holds.ended_in = self.epoch();
+        if self.holds_fences() || !self.waits_for_old_hubs() {
+            self.serving.lost_leases.holds.ended_in = self.epoch();
+        }
+        self.serving.lost_leases.left_old_hubs = None;
         self.serving.lost_leases.members.clear();
         self.serving.lost_leases.unsure.clear();
         self.erasures.release_fences(log_index);

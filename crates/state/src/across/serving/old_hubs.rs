@@ -31,27 +31,33 @@ impl State {
         left.is_some_and(|left| !left.contains(&site))
     }
 
-    /// Whether that is so of any hospital.
+    /// Whether every fence is held, from a move until [`Event::ReleaseFences`](tamsin_protocol::Event::ReleaseFences).
     pub fn waits_for_old_hubs(&self) -> bool {
         self.serving.lost_leases.left_old_hubs.is_some()
     }
 
-    /// The old hubs know of every removal that came before this, and of none that follows.
+    /// Whether some hospital may still hold a lease of theirs, on a version of which this ledger knows nothing.
+    pub fn may_old_hubs_lease(&self) -> bool {
+        let may_hold_one = |site| {
+            self.may_be_with_old_hubs(site)
+                || (self.incarnations()).contains(&Incarnation::of_old_hubs(site))
+        };
+        self.waits_for_old_hubs() && self.members().any(|(site, _)| may_hold_one(site))
+    }
+
+    /// The old hubs know of every removal that came before this, unless it came after an earlier move.
     pub(crate) fn note_move(&mut self, log_index: LogIndex, run: u64) {
-        self.serving.lost_leases.moves.insert(run);
         let sites = self.members().map(|(site, _)| site);
-        let removed = sites.filter(|&site| !self.belongs(site)).collect();
+        let is_gone = |&site: &SiteId| !self.belongs(site) && !self.may_be_with_old_hubs(site);
+        self.serving.lost_leases.left_old_hubs = Some(sites.filter(is_gone).collect());
+        self.serving.lost_leases.moves.insert(run);
         self.serving.lost_leases.moved_at = log_index;
-        self.serving.lost_leases.left_old_hubs = Some(removed);
-        self.leave_old_hubs(&[]);
+        self.erasures.hold_fences();
     }
 
     pub(crate) fn leave_old_hubs(&mut self, runs: &[Incarnation]) {
         runs.iter().for_each(|&run| self.serving.join(run));
         let left = self.serving.lost_leases.left_old_hubs.iter_mut();
         left.for_each(|left| left.extend(runs.iter().map(|run| run.site)));
-        if !(self.members()).any(|(site, _)| self.may_be_with_old_hubs(site)) {
-            self.serving.lost_leases.left_old_hubs = None;
-        }
     }
 }
