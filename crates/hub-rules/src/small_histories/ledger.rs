@@ -47,6 +47,13 @@ fn assertion(truth: &Truth, chart: Id, number: Option<Id>, merged: Option<Id>) -
     }])
 }
 
+fn quotas() -> Quotas {
+    Quotas::new(Allowance {
+        daily_bytes: 64 << 20,
+        reserve_bytes: 0,
+    })
+}
+
 #[derive(Clone)]
 pub struct Ledger(State);
 
@@ -99,14 +106,41 @@ impl Ledger {
         self.0.apply(&Entry { time_ms, events });
     }
 
-    /// Returns false if the step is refused, or says nothing that the ledger takes.
-    pub fn take(&mut self, truth: &Truth, step: Step) -> bool {
+    fn entry(&self) -> EntryBuilder<'_> {
         let mut entry = EntryBuilder::new(&self.0, ReceiptKey([1; 32]), 0, self.0.last_index());
         entry.may_be_resumed = false;
-        let quotas = &mut Quotas::new(Allowance {
-            daily_bytes: 64 << 20,
-            reserve_bytes: 0,
-        });
+        entry
+    }
+
+    /// The orders of a list, as its site sends them. If it `is_reviewed`, they have what a preview shows now.
+    pub fn orders(&self, list: &[Id], is_reviewed: bool) -> Vec<ErasureOrder> {
+        let order = |&id: &Id| {
+            let shown = self.preview(id).0.into_iter().filter(|&it| it != id);
+            ErasureOrder {
+                reviewed: is_reviewed.then(|| shown.map(pseudonym).collect()),
+                ..pseudonym(id).into()
+            }
+        };
+        let mut orders = Vec::from_iter(list.iter().map(order));
+        //NAME
+        orders
+    }
+
+    /// One step takes the first `count` of these `orders`. Each has a new leader, which remembers nothing.
+    pub fn take_first(&mut self, orders: &[ErasureOrder], count: usize) -> usize {
+        let mut entry = self.entry();
+        let mut orders = orders.to_vec();
+        let portion = entry.portion_of(&orders, if count < orders.len() { count } else { 1 << 20 }, true);
+        portion.cut(&mut orders);
+        entry.erase(&mut quotas(), SITES[0], &orders).unwrap();
+        let events = entry.events;
+        self.write(events);
+        portion.first
+    }
+
+    /// Returns false if the step is refused, or says nothing that the ledger takes.
+    pub fn take(&mut self, truth: &Truth, step: Step) -> bool {
+        let (mut entry, quotas) = (self.entry(), &mut quotas());
         let mut change = |feed: Option<Id>, action| {
             let change = LinkChange {
                 is_limited: feed.is_some(),

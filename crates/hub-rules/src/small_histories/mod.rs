@@ -5,6 +5,7 @@
 //! Histories that leave the same [`Truth`] and the same drafts are continued only once. `TAMSIN_MORE_STEPS=1`
 //! makes every history one step longer.
 
+mod cut_lists;
 mod ledger;
 mod truth;
 
@@ -47,6 +48,14 @@ fn judge(
     if matches!(step, Step::Repeat(_)) {
         blame("a repeat reopens", &after.set_aside() - &before.set_aside());
     }
+    wrongs.extend(judge_what_is_left(before, (after, truth)));
+    wrongs
+}
+
+/// What is wrong with the drafts and the completions in the second ledger, which has come of the first.
+fn judge_what_is_left(before: &Ledger, (after, truth): (&Ledger, &Truth)) -> Vec<(&'static str, Id)> {
+    let mut wrongs = Vec::new();
+    let mut blame = |kind, ids: BTreeSet<Id>| wrongs.extend(ids.into_iter().map(|id| (kind, id)));
     let (aside, finished) = (after.set_aside(), after.with_holders_done());
     for &erased in &truth.erased {
         let (left, named) = (truth.left_beside(erased), after.named_by(erased));
@@ -63,15 +72,24 @@ fn judge(
     wrongs
 }
 
+/// What `step` leads to, unless it is refused.
+fn take(ledger: &Ledger, truth: &Truth, step: Step) -> Option<(Ledger, Truth)> {
+    let (mut ledger, mut truth) = (ledger.clone(), truth.clone());
+    let is_taken = ledger.take(&truth, step);
+    is_taken.then(|| truth.take(step, ledger.erased()))?;
+    Some((ledger, truth))
+}
+
+/// All that could happen next.
+fn steps_from(ledger: &Ledger, truth: &Truth) -> Vec<Step> {
+    let decisions = ledger.drafts().into_iter();
+    let decisions = decisions.map(|[erased, waiting]| Step::Decide { erased, waiting });
+    truth.steps().into_iter().chain(decisions).collect()
+}
+
 /// Tries all histories of up to `steps` steps that begin with any of these `starts`.
 fn explore(cast: &'static [Chart], starts: Vec<Vec<Step>>, steps: usize) {
     let more = std::env::var("TAMSIN_MORE_STEPS").map_or(0, |more| more.parse().unwrap());
-    let take = |ledger: &Ledger, truth: &Truth, step| {
-        let (mut ledger, mut truth) = (ledger.clone(), truth.clone());
-        let is_taken = ledger.take(&truth, step);
-        is_taken.then(|| truth.take(step, ledger.erased()))?;
-        Some((ledger, truth))
-    };
     let begin = |history: Vec<Step>| {
         let first = (Ledger::holding(cast), Truth::of(cast));
         let (ledger, truth) = (history.iter()).fold(first, |(ledger, truth), &step| {
@@ -83,9 +101,7 @@ fn explore(cast: &'static [Chart], starts: Vec<Vec<Step>>, steps: usize) {
     let (mut seen, mut wrongs, mut tried) = (HashSet::new(), Wrongs::new(), 0);
     for left in (0..steps + more).rev() {
         for (before, was, history) in std::mem::take(&mut situations) {
-            let decisions = before.drafts().into_iter();
-            let decisions = decisions.map(|[erased, waiting]| Step::Decide { erased, waiting });
-            for step in was.steps().into_iter().chain(decisions) {
+            for step in steps_from(&before, &was) {
                 let Some((after, truth)) = take(&before, &was, step) else {
                     continue;
                 };
