@@ -5,9 +5,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use itertools::Itertools;
 use tamsin_client::shapes::{IDS_MAX, Request, Timestamp};
 use tamsin_office::Patients;
-use tamsin_protocol::{
-    Asker, ErasureOrder, ErasureStatus, LogIndex, Occasion, Pseudonym, Tag, WaitingLink,
-};
+use tamsin_protocol::{Asker, ErasureOrder, ErasureStatus, LogIndex, Pseudonym, Tag, WaitingLink};
 
 use crate::app::App;
 use crate::review::Review;
@@ -94,8 +92,8 @@ impl Occasions {
 
     pub fn mark(&self, mut orders: Vec<ErasureOrder>) -> Vec<ErasureOrder> {
         for order in &mut orders {
-            let (case, is_repeat) = (self.case, self.repeated.contains(&order.pseudonym));
-            order.occasion = Occasion { case, is_repeat };
+            order.occasion.case = self.case;
+            order.occasion.is_repeat = self.repeated.contains(&order.pseudonym);
         }
         orders
     }

@@ -42,7 +42,7 @@ impl EntryBuilder<'_> {
                 Err(Reply::held_back())
             }
             Call::Query(query) => return DeferredReply::Answer(id, query),
-            Call::Erase(orders) => return self.take_orders(quotas, site, id, &orders),
+            Call::Erase(orders) => return self.take_orders(quotas, site, id, (&orders, &[])),
             Call::CheckTrail(lines) => match self.check_trail(quotas, site, lines) {
                 Ok(reply) => return DeferredReply::Reply(id, reply),
                 Err(refusal) => Err(refusal),
@@ -161,21 +161,21 @@ impl EntryBuilder<'_> {
         }
     }
 
-    fn take_orders(
+    pub(super) fn take_orders(
         &mut self,
         quotas: &mut Quotas,
         site: SiteId,
         id: CallId,
-        orders: &[ErasureOrder],
+        (orders, rest): (&[ErasureOrder], &[ErasureOrder]),
     ) -> DeferredReply {
         let asked = orders.iter().map(|order| order.pseudonym);
-        match self.erase(quotas, site, orders) {
+        match self.erase(Some(quotas), site, (orders, rest)) {
             Ok(()) => DeferredReply::Statuses(id, asked.collect()),
             Err(refusal) => DeferredReply::Reply(id, refusal),
         }
     }
 
-    fn permit(&self, quotas: &Quotas, site: SiteId, call: &Call) -> Outcome {
+    pub(super) fn permit(&self, quotas: &Quotas, site: SiteId, call: &Call) -> Outcome {
         let state = self.state;
         if call.pseudonyms() > CALL_PATIENTS_MAX {
             return Err(Reply::Forbidden("too many patients in one call".into()));

@@ -7,7 +7,7 @@ use tamsin_protocol::{
     Author, ErasureOrder, ErasureRequest, Event, LinkRefusal, LogIndex, Origin, PairRemark,
     PatientLink, Position, Pseudonym, Reply, SiteId, Vocabulary,
 };
-use tamsin_state::{Graph, Reached, ends};
+use tamsin_state::{EarlierSteps, Graph, Reached, ends};
 use tamsin_tables::map_in_parts;
 
 use super::entry_builder::{EntryBuilder, Outcome, over_quota};
@@ -96,12 +96,21 @@ impl Batch {
     }
 }
 
-/// The steps by which `order` takes what it has `reached`, as far as its review allows.
-fn ways_of(order: &ErasureOrder, reached: &Reached) -> Vec<[Pseudonym; 2]> {
-    let shown = order.reviewed.as_ref();
-    reached.ways_from(order.pseudonym, |id| {
-        shown.is_none_or(|shown| shown.contains(&id))
-    })
+/// What the orders of one step are judged by. Each is judged as its preview was, which knew nothing of the others.
+struct Basis<'a> {
+    site: SiteId,
+    /// The links before the step.
+    links: Graph<'a>,
+    /// What the steps before it have done for the same list, which does not count either.
+    earlier_steps: EarlierSteps,
+    position: Position,
+}
+
+impl Basis<'_> {
+    /// Whether the list has made the request at `position`.
+    fn has_made(&self, position: Position) -> bool {
+        position == self.position || self.earlier_steps.has(position)
+    }
 }
 
 /// Adds `news` to `all`, and hashes nothing for the first call of an entry.
@@ -142,18 +151,25 @@ impl EntryBuilder<'_> {
         erased.max(self.listed + batch.listed) >= IDENTIFIERS_MAX
     }
 
-    /// Carries out all the orders, or none if one approves a draft that has been cancelled.
+    /// Carries out all the `orders`, or none if one approves a draft that has been cancelled. The `rest` of their
+    /// call is left to later steps, but the drafts that `orders` approve are decided whole.
     pub(super) fn erase(
         &mut self,
-        quotas: &mut Quotas,
+        quotas: Option<&mut Quotas>,
         site: SiteId,
-        orders: &[ErasureOrder],
+        (orders, rest): (&[ErasureOrder], &[ErasureOrder]),
     ) -> Outcome {
-        let is_overtaken = |order: &ErasureOrder| {
-            let approved = order.approves.as_deref();
-            approved.is_some_and(|link| !self.still_waits(link))
+        let drafts = BTreeSet::from_iter(orders.iter().filter_map(ErasureOrder::draft));
+        let is_decided =
+            |order: &&ErasureOrder| order.draft().is_some_and(|it| drafts.contains(&it));
+        let approvals = orders.iter().chain(rest).filter(is_decided).collect_vec();
+        let is_overtaken = |order: &&ErasureOrder| {
+            let link = order.approves.as_deref();
+            link.is_some_and(|link| {
+                !self.still_waits(link) && self.approved().all(|it| it.link != *link)
+            })
         };
-        if let Some(row) = orders.iter().position(is_overtaken) {
+        if let Some(row) = approvals.iter().position(is_overtaken) {
             return Err(Reply::LinkRefused(row, LinkRefusal::Decided));
         }
         let predecessors = self.state.governance().predecessors_of(site);
@@ -183,7 +199,13 @@ impl EntryBuilder<'_> {
         let (mut batch, mut outcome) = (Batch::with_room_for(orders.len()), Ok(()));
         let (mut remarks, mut named_again) = (Vec::new(), Vec::new());
         let mut persons = Vec::new();
-        let (events_before, links_before) = (self.events.len(), self.links.clone());
+        let basis = Basis {
+            site,
+            links: self.links.clone(),
+            earlier_steps: self.earlier_steps(site, orders),
+            position,
+        };
+        let (events_before, has_numbers) = (self.events.len(), self.links.may_have_numbers());
         for (order, written) in orders.iter().zip(written) {
             let mut request = ErasureRequest {
                 position,
@@ -199,10 +221,9 @@ impl EntryBuilder<'_> {
                     if self.has_alias(&batch, order, false) {
                         self.take_aliases(&mut batch, order, request);
                     }
-                    let was_just_taken = !earlier.asked && earlier.position == position;
-                    if may_follow && was_just_taken && links_before.may_have_numbers() {
-                        let reached = self.reach_as_previewed(&links_before, order);
-                        let person = self.widen_person(&mut batch, site, order, position, &reached);
+                    let was_just_taken = !earlier.asked && basis.has_made(earlier.position);
+                    if may_follow && was_just_taken && has_numbers {
+                        let person = self.widen_person(&mut batch, &basis, order, earlier.position);
                         persons.push((order, person));
                         remarks.append(&mut batch.remarks);
                     }
@@ -221,9 +242,8 @@ impl EntryBuilder<'_> {
                         erased_with: None,
                     };
                     let is_alone = self.links.is_alone(order.pseudonym);
-                    if !is_alone && links_before.may_have_numbers() {
-                        let reached = self.reach_as_previewed(&links_before, order);
-                        let ways = ways_of(order, &reached);
+                    if !is_alone && has_numbers {
+                        let (reached, ways) = self.ways_of(&batch, &basis, order, position);
                         batch.listed += self.note_reach(site, order, position, &reached, ways);
                     }
                     batch.listed += self.note_approval(order, position);
@@ -261,16 +281,13 @@ impl EntryBuilder<'_> {
             }
         }
         let erased = batch.opened.clone();
-        if let Err(refusal) = self.commit(Some(quotas), site, batch, false) {
+        if let Err(refusal) = self.commit(quotas, site, batch, false) {
             self.events.truncate(events_before);
-            self.links = links_before;
+            self.links = basis.links;
             return Err(refusal);
         }
         self.restore_links(remarks, Vec::new());
-        for (order, person) in persons
-            .into_iter()
-            .filter(|_| links_before.may_have_numbers())
-        {
+        for (order, person) in persons.into_iter().filter(|_| has_numbers) {
             let name = order.requester;
             self.question_carriers(Author { site, name }, order.pseudonym, &person);
         }
@@ -280,6 +297,10 @@ impl EntryBuilder<'_> {
         }
         self.note_cases(orders);
         self.name_drafts_around(&erased);
+        if self.events.len() > events_before {
+            self.note_step(site, orders, position);
+        }
+        self.note_approved(site, approvals.into_iter());
         outcome
     }
 
@@ -323,33 +344,55 @@ impl EntryBuilder<'_> {
             .contains(shown)
     }
 
-    /// Judges the charts around one order of a call as its preview did, which knew nothing of the others.
-    fn reach_as_previewed(&self, links_before: &Graph, order: &ErasureOrder) -> Reached {
-        let identities = self
-            .state
-            .identities_in(links_before.clone(), Some(&self.erasing));
-        match order.approves {
+    /// Whom `order` reaches, and the steps by which its request at `position` takes those that its review allows.
+    fn ways_of(
+        &self,
+        batch: &Batch,
+        basis: &Basis,
+        order: &ErasureOrder,
+        position: Position,
+    ) -> (Reached, Vec<[Pseudonym; 2]>) {
+        let identities = (self.state).identities_in(basis.links.clone(), Some(&self.erasing));
+        let identities = identities.before(basis.earlier_steps.clone());
+        let reached = match order.approves {
             Some(_) => identities.reach_of_approval(order.pseudonym),
             None => identities.reach(order.pseudonym),
-        }
+        };
+        // The request of an earlier step follows nothing that was said after it, and no request goes on from another's.
+        let may_follow = |[from, to]: [Pseudonym; 2]| {
+            let (ends, was_said) = (ends(from, to), |it: PatientLink| {
+                it.position.precedes(position)
+            });
+            (self.request_for(batch, from)).is_none_or(|cause| cause.position == position)
+                && match ends.map(|end| reached.word_for(ends, end)) {
+                    [None, None] => basis.links.pair(ends).standing().any(was_said),
+                    words => words.into_iter().flatten().all(was_said),
+                }
+        };
+        let ways = reached.ways_from(order.pseudonym, |way @ [_, to]| {
+            (order.reviewed.as_ref()).is_none_or(|shown| shown.contains(&to))
+                && (basis.earlier_steps.is_empty() || may_follow(way))
+        });
+        (reached, ways)
     }
 
-    /// An earlier order of the same call has taken the identifier of `order` along. Erases what only
+    /// An earlier order of the same list has taken the identifier of `order` along, at `position`. Erases what only
     /// `order` reaches, so that the order of a list decides nothing. Returns the person, if that has grown.
     fn widen_person(
         &mut self,
         batch: &mut Batch,
-        site: SiteId,
+        basis: &Basis,
         order: &ErasureOrder,
         position: Position,
-        reached: &Reached,
     ) -> BTreeSet<Pseudonym> {
-        let is_new = |ends: &[Pseudonym; 2]| !ends.iter().all(|end| batch.latest.contains_key(end));
-        let ways = Vec::from_iter(ways_of(order, reached).into_iter().filter(is_new));
+        let (reached, mut ways) = self.ways_of(batch, basis, order, position);
+        let is_taken =
+            |id| (self.request_for(batch, id)).is_some_and(|it| basis.has_made(it.position));
+        ways.retain(|ends| !ends.iter().copied().all(is_taken));
         if ways.is_empty() {
             return BTreeSet::new();
         }
-        batch.listed += self.note_reach(site, order, position, reached, ways);
+        batch.listed += self.note_reach(basis.site, order, position, &reached, ways);
         let reviewed = order.reviewed.as_deref().unwrap_or_default();
         let person = self.follow_links(batch, order.pseudonym, reviewed);
         batch.add_person(person.clone());

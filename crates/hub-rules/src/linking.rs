@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use itertools::Itertools;
 use tamsin_protocol::{
-    Author, Event, Identifier, LinkAction, LinkChange, LinkRefusal, LinkState, ListMark, LogIndex,
-    PairRemark, PatientLink, Position, Pseudonym, Remark, Reply, SiteId, Tag, encoded_bytes,
+    ApprovedOrder, Author, Event, Identifier, LinkAction, LinkChange, LinkRefusal, LinkState,
+    ListMark, LogIndex, PairRemark, PatientLink, Position, Pseudonym, Remark, Reply, SiteId, Tag,
+    encoded_bytes,
 };
 use tamsin_state::{Graph, Pair, ends};
 
@@ -480,8 +481,10 @@ impl<'a> EntryBuilder<'a> {
         sender: Sender,
         shown: &[PatientLink],
     ) -> Result<LinkReply, Reply> {
+        let due = HashSet::<_>::from_iter(self.approved().flat_map(ApprovedOrder::identifiers));
         let may_cancel = |link: &PatientLink| {
-            let is_approved = link.ends.iter().all(|&end| self.is_erased(end));
+            let is_approved =
+                (link.ends.iter()).all(|end| self.is_erased(*end) || due.contains(end));
             let pair = self.links.pair(link.ends);
             match pair.list_of(link) {
                 Some(known) => known == *link && !is_approved,

@@ -192,7 +192,9 @@ impl EntryBuilder<'_> {
 
     /// Whether `order` repeats an earlier request, at its own site or at another.
     pub(super) fn is_repeat(&self, order: &ErasureOrder) -> bool {
-        let Occasion { case, is_repeat } = order.occasion;
+        let Occasion {
+            case, is_repeat, ..
+        } = order.occasion;
         is_repeat || case.is_some_and(|case| self.links.cases_of(order.pseudonym).contains(&case))
     }
 

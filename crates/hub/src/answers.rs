@@ -119,6 +119,13 @@ impl Question {
                 let reason = "this draft is getting a new id; list the drafts again";
                 return Reply::Unavailable(reason.into());
             }
+            &Query::LinksOfDraft(id) | &Query::Drafts(Some(id))
+                if state.is_approval_under_way(id) =>
+            {
+                let reason =
+                    "this draft is approved, and its erasures are being written; ask again";
+                return Reply::Unavailable(reason.into());
+            }
             Query::LinksOfDraft(position) => {
                 Ok(Some(Answer::LinksOfDraft(state.links_of_draft(*position))))
             }

@@ -382,6 +382,10 @@ pub enum Event {
     /// The keepers are to get the era's accounts of this many more open erasures, and later eras begin with a batch
     /// of that size. This is of the fourth vocabulary.
     Restate(usize),
+    /// The list whose orders precede this goes on. This is of the fourth vocabulary.
+    ListStep(crate::ListStep),
+    /// What is left of the approvals whose orders precede this. This is of the fourth vocabulary.
+    Approved(Vec<crate::ApprovedOrder>),
 }
 
 /// The terms on which a federation starts.

@@ -263,6 +263,8 @@ pub struct Occasion {
     pub case: Option<Tag>,
     /// Whether its own site has taken the same request before.
     pub is_repeat: bool,
+    /// The list that it is part of. An identifier that an earlier order of that has taken along is no repeat.
+    pub list: Option<crate::InList>,
 }
 
 impl From<Pseudonym> for ErasureOrder {

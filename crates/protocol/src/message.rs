@@ -319,7 +319,7 @@ impl Call {
     /// How many patients or links it names, which [`CALL_PATIENTS_MAX`] limits.
     pub fn pseudonyms(&self) -> usize {
         match self {
-            Self::Erase(orders) => orders.iter().map(ErasureOrder::identifiers).sum(),
+            Self::Erase(orders) => crate::cut_requests::patients_in(orders),
             Self::Enrol { pseudonyms, .. }
             | Self::Unenrol { pseudonyms, .. }
             | Self::RestoreRoster { pseudonyms, .. }

@@ -93,11 +93,14 @@ mod tests {
             occasion: Occasion {
                 case: (number > 20).then(Tag::default),
                 is_repeat: number % 5 == 3,
+                list: None,
             },
             reviewed: (number % 7 < 2).then(|| vec![Pseudonym([0; 16]); usize::from(number % 2)]),
             ..Pseudonym([number; 16]).into()
         };
-        let call = Call::Erase((0..30).map(order).collect());
+        let mut orders = Vec::from_iter((0..30).map(order));
+        crate::InList::join(&mut orders[10..]);
+        let call = Call::Erase(orders);
         let bytes = postcard::to_stdvec(&call).unwrap();
         assert_eq!(postcard::from_bytes(&bytes), Ok(call));
 

@@ -30,6 +30,7 @@ pub use identities::stated::Identities;
 use log::Log;
 use log::timeline::as_of;
 use persons::Persons;
+pub use persons::cut_requests::{CutRequests, EarlierSteps};
 use persons::links::Links;
 pub use persons::links::{Graph, ends};
 use persons::long_requests::LongRequests;
@@ -165,6 +166,7 @@ impl State {
             self.reconsider_all();
         }
         self.find_ambiguous_draft_ids(log_index, &entry.events, named_drafts);
+        self.settle_approvals();
         self.settle_set_aside(log_index);
         self.take_last_steps(log_index, had_unsure_member);
         self.settle_reprieves(log_index, to_reprieve);
@@ -252,6 +254,11 @@ impl State {
                 self.amend_those_linked(now, links);
             }
             Event::LongRequest(request) => self.persons.take_rows(log_index, request),
+            Event::ListStep(step) => {
+                self.persons.note_position(step.last);
+                self.persons.cut_requests.note_step(now.time_ms, step);
+            }
+            Event::Approved(orders) => (self.persons.cut_requests.approved).extend(orders.clone()),
             Event::BeginEra => {}
             Event::Restate(batch) => self.restate_more(*batch),
             Event::RowsWritten(rows) => self.persons.note_rows_written(log_index, rows),

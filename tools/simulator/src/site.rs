@@ -379,12 +379,12 @@ impl SiteProcess {
         }
     }
 
-    fn submit(&mut self, env: &mut Env, request: ClientRequest) -> CallId {
+    fn submit(&mut self, env: &mut Env, mut request: ClientRequest) -> CallId {
         env.note(format_args!(
             "{:?} is asked: {request:?}",
             self.process.node
         ));
-        let waiting = match &request {
+        let waiting = match &mut request {
             ClientRequest::Query(Query::Preview(asked)) => {
                 Some(Waiting::Previews(asked.clone(), Vec::new()))
             }
@@ -392,6 +392,10 @@ impl SiteProcess {
                 holdings.iter().map(|&(pseudonym, _)| pseudonym).collect(),
             )),
             ClientRequest::Erase(orders) => {
+                // The rest of a list has its name already.
+                if orders.iter().all(|order| order.occasion.list.is_none()) {
+                    tamsin_protocol::InList::join(orders);
+                }
                 env.oracle.persons.ask(site_id(self.index), orders);
                 Some(Waiting::Erasure(orders.clone(), env.oracle.told))
             }

@@ -582,6 +582,8 @@ pub fn approving(review: &Review, links: &[WaitingLink], requester: Tag) -> Vec<
     for order in &mut orders {
         order.approves = by_end.get(&order.pseudonym).copied().map(Box::new);
     }
+    // The orders of one draft go to the ledger in one call.
+    orders.sort_by_key(ErasureOrder::draft);
     orders
 }
 

@@ -169,7 +169,10 @@ impl LeaderState {
     }
 
     /// Takes the calls that there is room for beside attestations of so much work.
-    pub(super) fn add_calls(&mut self, entry: &mut EntryBuilder, attested: Work) {
+    pub(super) fn add_calls(&mut self, entry: &mut EntryBuilder, mut attested: Work) {
+        if self.is_trusted(entry.state) {
+            attested += entry.carry_out_approved(self.budget.step.saturating_sub(attested));
+        }
         self.sessions.values_mut().for_each(|it| it.calls.rewind());
         let (mut short, mut bytes) = (Round::of(self.budget, Lane::Short), 0);
         self.take_calls(entry, &mut short, &mut bytes);
@@ -230,7 +233,7 @@ impl LeaderState {
             }
             waiting.awaits_rows = !entry.make_way_for(&waiting.call);
             if !waiting.awaits_rows {
-                let portion = measure(entry, waiting, round);
+                let portion = measure(entry, site, waiting, round);
                 if !round.wants(waiting) {
                     round.spent += self.budget.short_call;
                 } else if round.has_room_for(waiting.work) {
@@ -252,23 +255,25 @@ impl LeaderState {
         &mut self,
         entry: &mut EntryBuilder,
         site: SiteId,
-        Waiting { id, mut call, .. }: Waiting,
+        Waiting { id, call, .. }: Waiting,
         portion: Option<Portion>,
     ) {
         let session = self.sessions.get_mut(&site).expect("it had a call");
         let link = session.link;
-        if let (Call::Erase(orders), Some(portion)) = (&mut call, &portion) {
-            session.cut_lists += usize::from(orders.len() - portion.first > self.budget.short_call);
-            portion.cut(orders);
-        }
         if entry.state.is_halted() {
             self.left_out.hear_call(site, &call);
             entry.is_all_given_back = self.left_out.has_all_back(entry.state);
         }
-        let mut reply = entry.call(&mut self.quotas, site, id, call);
-        if let (DeferredReply::Statuses(_, asked), Some(portion)) = (&mut reply, portion) {
-            asked.truncate(portion.first);
-        }
+        let reply = match (&call, portion) {
+            (Call::Erase(orders), Some(portion))
+                if entry.permit(&self.quotas, site, &call).is_ok() =>
+            {
+                let parts @ (_, rest) = orders.split_at(portion.orders);
+                session.cut_lists += usize::from(rest.len() > self.budget.short_call);
+                entry.take_orders(&mut self.quotas, site, id, parts)
+            }
+            _ => entry.call(&mut self.quotas, site, id, call),
+        };
         for site in entry.trails_ahead.drain(..) {
             self.evidence.note_trail_ahead(entry.state, site);
         }
@@ -314,7 +319,12 @@ impl LeaderState {
 }
 
 /// Reads the rows of a call, and notes how much work it is. Of a list, returns what a step can take in `round`.
-fn measure(entry: &EntryBuilder, waiting: &mut Waiting, round: &Round) -> Option<Portion> {
+fn measure(
+    entry: &EntryBuilder,
+    site: SiteId,
+    waiting: &mut Waiting,
+    round: &Round,
+) -> Option<Portion> {
     let (budget, mut portion) = (round.budget, None);
     waiting.work = match &waiting.call {
         // It is refused unread.
@@ -324,10 +334,9 @@ fn measure(entry: &EntryBuilder, waiting: &mut Waiting, round: &Round) -> Option
                 Lane::Short => budget.short_call,
                 _ => budget.step,
             };
-            let portion =
-                portion.insert(entry.portion_of(orders, limit, round.lane != Lane::Short));
+            let portion = portion.insert(entry.portion_of(site, orders, limit));
             // A list that is cut is long, whatever its first portion is.
-            portion.work.max(match portion.first < orders.len() {
+            portion.work.max(match portion.orders < orders.len() {
                 true => budget.short_call + 1,
                 false => waiting.least_work.min(limit),
             })

@@ -77,8 +77,7 @@ impl Situation {
     ) {
         let (orders, mut start) = (self.ledger.orders(list, is_reviewed), 0);
         for &end in ends.iter().chain([&list.len()]) {
-            if end <= start { continue; }
-            let end = start + self.ledger.take_first(&orders[start..], end - start);
+            self.ledger.take_first(&orders[start..], end - start);
             self.history.push(format!("{:?}", &list[start..end]));
             let mut erased = self.truth.erased.clone();
             for &id in &list[start..end] {
@@ -111,7 +110,11 @@ fn explore(cast: &'static [Chart], histories: usize) {
             let told = || format!("{ids:?} after {:?}, {request:?}", after.history);
             (!ids.is_empty()).then(|| _ = wrongs.entry(kind).or_insert_with(told));
         };
-        blame("the whole list differs from its preview", &whole, &whole.ledger.erased() ^ &shown);
+        blame(
+            "the whole list differs from its preview",
+            &whole,
+            &whole.ledger.erased() ^ &shown,
+        );
         let left_wrong = |after: &Situation| {
             let found = judge_what_is_left(&before.ledger, (&after.ledger, &after.truth));
             BTreeSet::from_iter(found.into_iter().map(|(_, id)| id))
@@ -120,9 +123,21 @@ fn explore(cast: &'static [Chart], histories: usize) {
             let mut cut = before.clone();
             cut.send(request, &ends, |_| dice.below(4) == 0);
             let (ledger, uncut) = (&cut.ledger, &whole.ledger);
-            blame("a cut erases others", &cut, &ledger.erased() ^ &uncut.erased());
-            blame("a cut leaves other drafts", &cut, &ledger.set_aside() ^ &uncut.set_aside());
-            blame("a cut forgets a chart", &cut, &left_wrong(&cut) - &left_wrong(&whole));
+            blame(
+                "a cut erases others",
+                &cut,
+                &ledger.erased() ^ &uncut.erased(),
+            );
+            blame(
+                "a cut leaves other drafts",
+                &cut,
+                &ledger.set_aside() ^ &uncut.set_aside(),
+            );
+            blame(
+                "a cut forgets a chart",
+                &cut,
+                &left_wrong(&cut) - &left_wrong(&whole),
+            );
 
             // Others send charts and links, and decide drafts, between the steps.
             let (mut cut, mut seen, mut by_others) = (before.clone(), Vec::new(), BTreeSet::new());
@@ -134,7 +149,8 @@ fn explore(cast: &'static [Chart], histories: usize) {
                 false
             });
             let taken = &cut.ledger.erased() - &by_others;
-            let is_stranger = |truth: &Truth, id| list.iter().all(|&it| truth.is_known_stranger(it, id));
+            let is_stranger =
+                |truth: &Truth, id| list.iter().all(|&it| truth.is_known_stranger(it, id));
             let first = (before.truth.clone(), before.ledger.erased());
             let strangers = taken.iter().copied().filter(|&id| {
                 // This is what had been said when its step began.
@@ -144,7 +160,11 @@ fn explore(cast: &'static [Chart], histories: usize) {
             });
             blame("a stranger is erased", &cut, strangers.collect());
             if request.1 {
-                blame("somebody is erased who was not shown", &cut, &taken - &shown);
+                blame(
+                    "somebody is erased who was not shown",
+                    &cut,
+                    &taken - &shown,
+                );
             }
         }
     }
@@ -159,12 +179,23 @@ fn lists_of_two_patients_with_two_charts_each() {
 
 #[test]
 fn lists_of_one_patient_at_three_hospitals_and_a_stranger() {
-    const CAST: &[Chart] = &[HERS, chart(11, ANNA, None), HER_OTHER, chart(31, ANNA, Some(50)), HIS];
+    const CAST: &[Chart] = &[
+        HERS,
+        chart(11, ANNA, None),
+        HER_OTHER,
+        chart(31, ANNA, Some(50)),
+        HIS,
+    ];
     explore(CAST, 600);
 }
 
 #[test]
 fn lists_of_twins() {
-    const CAST: &[Chart] = &[HERS, HER_OTHER, chart(11, BOB, Some(50)), chart(30, BOB, Some(50))];
+    const CAST: &[Chart] = &[
+        HERS,
+        HER_OTHER,
+        chart(11, BOB, Some(50)),
+        chart(30, BOB, Some(50)),
+    ];
     explore(CAST, 600);
 }

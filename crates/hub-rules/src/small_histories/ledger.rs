@@ -122,20 +122,16 @@ impl Ledger {
             }
         };
         let mut orders = Vec::from_iter(list.iter().map(order));
-        //NAME
+        InList::join(&mut orders);
         orders
     }
 
     /// One step takes the first `count` of these `orders`. Each has a new leader, which remembers nothing.
-    pub fn take_first(&mut self, orders: &[ErasureOrder], count: usize) -> usize {
+    pub fn take_first(&mut self, orders: &[ErasureOrder], count: usize) {
         let mut entry = self.entry();
-        let mut orders = orders.to_vec();
-        let portion = entry.portion_of(&orders, if count < orders.len() { count } else { 1 << 20 }, true);
-        portion.cut(&mut orders);
-        entry.erase(&mut quotas(), SITES[0], &orders).unwrap();
+        entry.erase(None, SITES[0], orders.split_at(count)).unwrap();
         let events = entry.events;
         self.write(events);
-        portion.first
     }
 
     /// Returns false if the step is refused, or says nothing that the ledger takes.
@@ -168,12 +164,12 @@ impl Ledger {
             Step::Request(id) | Step::Repeat(id) => {
                 let order = ErasureOrder {
                     occasion: Occasion {
-                        case: None,
                         is_repeat: matches!(step, Step::Repeat(_)),
+                        ..Occasion::default()
                     },
                     ..pseudonym(id).into()
                 };
-                entry.erase(quotas, SITES[0], &[order]).is_ok()
+                entry.erase(Some(quotas), SITES[0], (&[order], &[])).is_ok()
             }
             Step::Decide { erased, waiting } => {
                 let mut all = self.0.waiting_links(SITES[0]).into_iter();
@@ -185,7 +181,7 @@ impl Ledger {
                 };
                 let cancellation = LinkAction::Cancel(self.0.links_of_draft(link.position));
                 match truth.is_wanted(erased, waiting) {
-                    true => entry.erase(quotas, SITES[0], &[order]).is_ok(),
+                    true => entry.erase(Some(quotas), SITES[0], (&[order], &[])).is_ok(),
                     false => change(None, cancellation),
                 }
             }

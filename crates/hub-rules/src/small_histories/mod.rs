@@ -53,7 +53,10 @@ fn judge(
 }
 
 /// What is wrong with the drafts and the completions in the second ledger, which has come of the first.
-fn judge_what_is_left(before: &Ledger, (after, truth): (&Ledger, &Truth)) -> Vec<(&'static str, Id)> {
+fn judge_what_is_left(
+    before: &Ledger,
+    (after, truth): (&Ledger, &Truth),
+) -> Vec<(&'static str, Id)> {
     let mut wrongs = Vec::new();
     let mut blame = |kind, ids: BTreeSet<Id>| wrongs.extend(ids.into_iter().map(|id| (kind, id)));
     let (aside, finished) = (after.set_aside(), after.with_holders_done());

@@ -14,12 +14,11 @@ pub fn erase_all(
     site: u16,
     list: impl IntoIterator<Item = Pseudonym>,
 ) -> usize {
-    let (mut rest, mut calls) = (Vec::from_iter(list), 0);
+    let (mut rest, mut calls) = (Vec::from_iter(list.into_iter().map(Into::into)), 0);
+    InList::join(&mut rest);
     while !rest.is_empty() {
-        match script.call(site, Call::erase(rest.clone())) {
-            Some(Reply::Accepted(first)) => {
-                _ = rest.drain(..first.of_accepted(&rest).unwrap().len())
-            }
+        match script.call(site, Call::Erase(rest.clone())) {
+            Some(Reply::Accepted(first)) => _ = rest.drain(..first.len()),
             other => panic!("{other:?}"),
         }
         calls += 1;

@@ -508,7 +508,11 @@ fn a_new_request_for_a_number_opens_the_cancelled_drafts_of_its_carriers_and_a_r
     script.chart(20, 90, &[1]);
     let ask = |script: &mut Script, site, case, is_repeat| {
         let case = Some(Tag([case; 6]));
-        let occasion = Occasion { case, is_repeat };
+        let occasion = Occasion {
+            case,
+            is_repeat,
+            list: None,
+        };
         script.call(
             site,
             Call::Erase(vec![ErasureOrder {

@@ -11,6 +11,7 @@ mod charts;
 mod completions;
 mod consent;
 mod copies;
+mod cut_approvals;
 mod doubts;
 mod draft_ids;
 mod drafts;

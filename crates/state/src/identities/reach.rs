@@ -37,11 +37,11 @@ pub struct Reached {
 }
 
 impl Reached {
-    /// The steps that lead from `start` to each identifier that `is_shown`, by way of such identifiers.
+    /// The steps that lead from `start` to each identifier, as far as it `may_take` them.
     pub fn ways_from(
         &self,
         start: Pseudonym,
-        is_shown: impl Fn(Pseudonym) -> bool,
+        may_take: impl Fn([Pseudonym; 2]) -> bool,
     ) -> Vec<[Pseudonym; 2]> {
         let both_ways = self
             .pairs
@@ -51,7 +51,8 @@ impl Reached {
         let (mut seen, mut frontier, mut ways) = (BTreeSet::from([start]), vec![start], Vec::new());
         while let Some(from) = frontier.pop() {
             for &to in next.get(&from).into_iter().flatten() {
-                if is_shown(to) && seen.insert(to) {
+                if !seen.contains(&to) && may_take([from, to]) {
+                    seen.insert(to);
                     frontier.push(to);
                     ways.push([from, to]);
                 }
@@ -340,7 +341,7 @@ impl Identities<'_> {
             false => {
                 let lost = said.evidence.position;
                 // The numbers of an erased chart say who was erased, and its id may be somebody else's by now.
-                let erasure = self.state.erasures.get(chart);
+                let erasure = (self.state.erasures.get(chart)).filter(|_| self.is_erased(chart));
                 said.is(Former)
                     && erasure.is_none_or(|erasure| lost.precedes(erasure.position))
                     && others

@@ -17,7 +17,7 @@ use tamsin_protocol::{
 };
 
 use crate::persons::links::Carrier;
-use crate::{Graph, Pair, State, ends};
+use crate::{EarlierSteps, Graph, Pair, State, ends};
 
 /// An answer about a list ends once this many pairs have been read for it. The site then asks for the rest.
 pub(super) const PAIRS_AN_ANSWER: usize = 50_000;
@@ -50,6 +50,8 @@ pub struct Identities<'a> {
     pub(crate) graph: Graph<'a>,
     /// What an entry that is not written yet erases.
     pub(super) erasing: Option<&'a HashMap<Pseudonym, ErasureRequest>>,
+    /// Whose erasures and words do not count.
+    hidden: EarlierSteps,
     /// False while a hospital that a recovery has left out may hold any shared identifier.
     knows_holders: bool,
     persons: RefCell<HashMap<Pseudonym, Rc<Person>>>,
@@ -69,6 +71,7 @@ impl State {
             state: self,
             graph,
             erasing,
+            hidden: EarlierSteps::default(),
             knows_holders: !self.lacks_a_member(),
             persons: RefCell::default(),
             crowded: RefCell::default(),
@@ -91,9 +94,22 @@ impl State {
 }
 
 impl Identities<'_> {
+    /// The identities as a list would find them if it had not taken its earlier `steps`. Call this before any search.
+    pub fn before(self, steps: EarlierSteps) -> Self {
+        Self {
+            hidden: steps,
+            ..self
+        }
+    }
+
     pub(crate) fn is_erased(&self, id: Pseudonym) -> bool {
-        self.erasing.is_some_and(|all| all.contains_key(&id))
-            || self.state.erasures.locate(id).is_some()
+        let unwritten = self.erasing.and_then(|all| all.get(&id));
+        if self.hidden.is_empty() {
+            return unwritten.is_some() || self.state.erasures.locate(id).is_some();
+        }
+        let written = || self.state.erasures.get(id).map(|it| it.position);
+        let position = unwritten.map(|it| it.position).or_else(written);
+        position.is_some_and(|position| !self.hidden.has(position))
     }
 
     /// A measure of the work so far, by which a caller can leave the rest of a list for later.
@@ -104,6 +120,9 @@ impl Identities<'_> {
     pub(crate) fn pair(&self, one: Pseudonym, other: Pseudonym) -> Pair {
         self.pairs_read.update(|count| count + 1);
         let mut pair = self.graph.pair(ends(one, other));
+        if !self.hidden.is_empty() {
+            pair = pair.without_words(|position| self.hidden.has(position));
+        }
         if let Some(word) = pair.words().first() {
             pair.disown(word.systems.map(|system| self.is_shared(system)));
         }

@@ -1,6 +1,7 @@
 //! The links between identifiers, and the drafts and charts that wait for a decision.
 
 mod carriers;
+pub(crate) mod cut_requests;
 pub(crate) mod links;
 pub(crate) mod long_requests;
 pub(crate) mod pair;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use tamsin_protocol::{LinkState, LogIndex, LongRequest, PatientLink, Position, Pseudonym, SiteId};
 use tamsin_tables::{Map, tables};
 
+use self::cut_requests::CutRequests;
 use self::links::Links;
 use self::long_requests::LongRequests;
 use self::position_times::PositionTimes;
@@ -23,6 +25,7 @@ use self::waiting_charts::SetAside;
 pub(crate) struct Persons {
     pub(crate) links: Links,
     pub(crate) long_requests: LongRequests,
+    pub(crate) cut_requests: CutRequests,
     /// The links that wait in drafts, by site, position and ends.
     pub(crate) drafts: Map<(SiteId, Position, [Pseudonym; 2]), ()>,
     /// The id of every draft that has ever waited, and whether the first vocabulary has seen it decided.

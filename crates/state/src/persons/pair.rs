@@ -472,6 +472,12 @@ impl Pair {
         self
     }
 
+    /// The pair without the words that were said at such positions.
+    pub(crate) fn without_words(mut self, is_hidden: impl Fn(Position) -> bool) -> Self {
+        self.words.retain(|word| !is_hidden(word.position));
+        self
+    }
+
     /// Whether the request at `request` was found to cross this pair, or has approved its draft.
     pub fn is_chosen_by(&self, request: Position) -> bool {
         self.remarks().contains(&Remark::Crossed { request })

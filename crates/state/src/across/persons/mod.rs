@@ -1,5 +1,6 @@
 //! What links mean for erasures: drafts, previews, and the charts that are set aside.
 
+pub(crate) mod approvals;
 pub(crate) mod draft_dates;
 pub(crate) mod drafts;
 pub(crate) mod feed_links;
