@@ -65,7 +65,7 @@ fn erased(script: &Script) -> usize {
     all.filter(|&it| script.status(id(it)).is_some()).count()
 }
 
-/// The approver's site is never heard again.
+/// The approver's site never sends the rest.
 #[test]
 fn the_first_step_of_an_approval_decides_and_any_leader_carries_out_the_rest() {
     for (steps, has_new_leader) in iproduct!(0..=3, [false, true]) {
@@ -82,7 +82,7 @@ fn the_first_step_of_an_approval_decides_and_any_leader_carries_out_the_rest() {
         let cancel = by_somebody(LinkAction::Cancel(script.hub.state().links_of_draft(draft)));
         if has_new_leader {
             script = tight_leader_after(&script);
-            (2..=3).for_each(|site| script.hello(site, 0, None));
+            (1..=3).for_each(|site| script.hello(site, 0, None));
         }
         let is_cancelled = matches!(script.call(2, cancel), Some(Reply::Linked(_)));
         assert_eq!(is_cancelled, steps == 0);
