@@ -24,6 +24,9 @@ use tamsin_state::State;
 thread_local! {
     /// How long other threads have spent on applying entries during this step.
     static BESIDE_MS: Cell<f64> = const { Cell::new(0.0) };
+    /// The second state, while it has all the entries.
+    static SPARE: Cell<Option<State>> = const { Cell::new(None) };
+    static KEEPS_SPARE: Cell<bool> = const { Cell::new(true) };
 }
 
 /// How long this thread has run.
@@ -32,7 +35,7 @@ fn now_ms() -> f64 {
     time.tv_sec as f64 * 1e3 + time.tv_nsec as f64 / 1e6
 }
 
-/// The milliseconds that each step took in each round, on the leader's thread and beside the writes.
+/// The milliseconds that each step took in each round, on the leader's thread and before the writes.
 #[derive(Default)]
 struct Steps(Vec<(&'static str, [f64; 2])>);
 
@@ -50,7 +53,7 @@ impl Steps {
                 let times = times.map(|(_, ms)| ms[thread]).sorted_by(f64::total_cmp);
                 times.as_slice()[times.len() / 2]
             });
-            println!("{own:8.1} ms, and {beside:5.1} beside the writes  {name}");
+            println!("{own:8.1} ms, and {beside:5.1} before the writes  {name}");
         }
     }
 }
@@ -86,16 +89,45 @@ fn write_all(script: &mut Script) {
     while script.write_once_with(|script| write(script, &mut |_| {})) {}
 }
 
-/// Ends the write in flight as a hub does, which applies a large entry on another thread.
+/// Ends the write in flight as a hub does, which applies each entry to a second state on another thread.
 fn write(script: &mut Script, dispatch: Dispatch) {
-    let Some(apply) = script.hub.foresee() else {
+    let Some(entry) = script.hub.entry_in_flight().cloned() else {
         return script.hub.written_with(script.now, dispatch);
     };
-    let timed = thread::spawn(|| (now_ms(), apply(), now_ms()));
-    let (start_ms, foreseen, end_ms) = timed.join().unwrap();
-    BESIDE_MS.set(BESIDE_MS.get() + end_ms - start_ms);
-    let before = script.hub.written_as(script.now, foreseen, dispatch);
-    thread::spawn(|| drop(before)).join().unwrap();
+    let state = script.hub.state();
+    let (mut foreseen, is_large) = (
+        SPARE.take().unwrap_or_else(|| state.clone()),
+        state.is_worth_a_copy(&entry),
+    );
+    let apply = |state: &mut State| {
+        let timed = || (now_ms(), state.apply(&entry), now_ms());
+        let (start_ms, (), end_ms) = thread::scope(|scope| scope.spawn(timed).join().unwrap());
+        end_ms - start_ms
+    };
+    BESIDE_MS.set(BESIDE_MS.get() + apply(&mut foreseen));
+    let mut before = script.hub.written_as(script.now, foreseen, dispatch);
+    if is_large || !KEEPS_SPARE.get() {
+        return thread::spawn(|| drop(before)).join().unwrap();
+    }
+    apply(&mut before);
+    SPARE.set(Some(before));
+}
+
+/// Times the requests of a hundred single erasures, with a second state that is kept and with a new copy for each.
+fn singles(script: &mut Script, steps: &mut Steps) {
+    for (name, keeps_spare) in [
+        ("100 single requests", true),
+        ("(the same, each on a new copy)", false),
+    ] {
+        KEEPS_SPARE.set(keeps_spare);
+        steps.time(name, || {
+            for _ in 0..100 {
+                let patient = pseudonym(usize::MAX - script.hub.state().erasures().all().len());
+                deliver(script, vec![(1, ToHub::Call(0, Call::erase([patient])))]);
+            }
+        });
+    }
+    KEEPS_SPARE.set(true);
 }
 
 fn follow_trail(state: &State, site: u16, mut place: Option<TrailPlace>) -> Option<TrailPlace> {
@@ -146,6 +178,7 @@ fn storm(script: &mut Script, steps: &mut Steps, sites: &[u16], patients: &[Pseu
     let attestations = attestations.collect();
     steps.time("attest", || deliver(script, attestations));
 
+    SPARE.take();
     script.pass(500, sites);
     let cosign = |&site| (site, ToHub::Cosign(script.head(site)));
     let cosignatures = sites.iter().map(cosign).collect();
@@ -190,6 +223,7 @@ fn main() {
         script.said.clear();
         script.entries.clear();
         storm(&mut script, &mut steps, &sites, some);
+        singles(&mut script, &mut steps);
     }
     steps.print_medians();
 

@@ -3,11 +3,11 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tamsin_hub_rules::Write;
-use tamsin_ledger::{Dialect, Error, Ledger, Outcome, Settings, WitnessFile};
+use tamsin_ledger::{Dialect, ENTRY_BYTES_MAX, Error, Ledger, Outcome, Settings, WitnessFile};
 use tamsin_node::clock;
 use tamsin_protocol::{Entry, Event, LogIndex};
 use tokio::sync::mpsc;
@@ -15,8 +15,10 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use crate::database::{self, StoredState};
+use crate::foresight::Foreseeing;
 use crate::input::Input;
 use crate::persisting::persist;
+use crate::pulse::STEP_MAX;
 
 /// How often a follower reads. `Ledger` offers no way to wait for a change.
 const POLL: Duration = Duration::from_millis(50);
@@ -149,7 +151,7 @@ pub(crate) struct Before {
     pub claim: Option<LogIndex>,
 }
 
-/// Makes a write.
+/// Makes a write. An entry waits until it has been [applied](crate::foresight).
 ///
 /// A new leader must not act until its claim [is shared](Ledger::is_shared), and it acts only after
 /// its next write. So that write waits, while the sites already say hello. Meanwhile the hub keeps up
@@ -157,6 +159,7 @@ pub(crate) struct Before {
 pub(crate) async fn write(
     ledger: Arc<dyn Ledger>,
     write: Write,
+    foreseeing: Option<Foreseeing>,
     before: Before,
     inputs: mpsc::Sender<Input>,
 ) -> Result<Input, crate::Error> {
@@ -170,9 +173,38 @@ pub(crate) async fn write(
             failure => return Ok(failure),
         }
     }
+    if let (Write::Append(log_index, entry), Some(foreseeing)) = (&write, foreseeing) {
+        let length = (!is_claim(entry)).then_some(log_index - 1);
+        if let Err(failure) = await_foresight(&*ledger, length, foreseeing, &inputs).await {
+            return Ok(failure);
+        }
+    }
     match write {
         Write::Touch(_) if has_touched => Ok(Input::Written),
         write => commit(&*ledger, write, before, &inputs).await,
+    }
+}
+
+/// Waits until an entry is applied. As long as that is getting on, the leader of a ledger of this `length` keeps its
+/// heartbeat and grants leases.
+async fn await_foresight(
+    ledger: &dyn Ledger,
+    length: Option<LogIndex>,
+    Foreseeing {
+        has_applied,
+        effort,
+    }: Foreseeing,
+    inputs: &mpsc::Sender<Input>,
+) -> Result<(), Input> {
+    let (began_at, mut ticks) = (Instant::now(), None);
+    let is_getting_on = || {
+        let before = std::mem::replace(&mut ticks, effort.ticks());
+        ticks > before && began_at.elapsed() < STEP_MAX
+    };
+    let touching = touch_until_warned(ledger, length.unwrap_or(0), inputs, is_getting_on);
+    tokio::select! {
+        outcome = has_applied => outcome.map_err(|_| Input::Overtaken),
+        () = touching, if length.is_some() => Err(Input::Warned),
     }
 }
 
@@ -196,6 +228,13 @@ async fn commit(
         Write::Touch(length) => (length, None),
         Write::Append(log_index, entry) => (log_index, Some(Bytes::from(entry.to_bytes()))),
     };
+    if let Some(bytes) = bytes.as_ref().filter(|it| it.len() > ENTRY_BYTES_MAX) {
+        tracing::error!(
+            bytes = bytes.len(),
+            "this hub has made an entry that is too large for the ledger, and gives up the lead; please report this"
+        );
+        return Ok(Input::Overtaken);
+    }
     let attempt = || async {
         // It was worked out before the warning, so it must not land on a ledger that went back.
         if ledger.take_warning() {
@@ -210,7 +249,7 @@ async fn commit(
             }
             Some(bytes) => {
                 let mut appending = ledger.append(length, bytes.clone());
-                let touching = touch_until_warned(ledger, length - 1, inputs);
+                let touching = touch_until_warned(ledger, length - 1, inputs, || true);
                 tokio::select! {
                     outcome = &mut appending => outcome?,
                     () = touching, if bytes.len() >= LARGE_ENTRY_BYTES => {
@@ -229,9 +268,17 @@ async fn commit(
 }
 
 /// The driver takes its inputs in order, so whatever it has heard by `Touching` came before the touch.
-async fn touch_until_warned(ledger: &dyn Ledger, length: LogIndex, inputs: &mpsc::Sender<Input>) {
+async fn touch_until_warned(
+    ledger: &dyn Ledger,
+    length: LogIndex,
+    inputs: &mpsc::Sender<Input>,
+    mut is_due: impl FnMut() -> bool,
+) {
     loop {
         sleep(TOUCH_EVERY).await;
+        if !is_due() {
+            continue;
+        }
         _ = inputs.send(Input::Touching).await;
         if ledger.take_warning() {
             return;
@@ -246,7 +293,7 @@ async fn touch_until_warned(ledger: &dyn Ledger, length: LogIndex, inputs: &mpsc
 mod tests {
     use std::sync::atomic::{AtomicU32, Ordering};
 
-    use tamsin_ledger::{Backend, ENTRY_BYTES_MAX, Fingerprint, Integrity, Page};
+    use tamsin_ledger::{Backend, Fingerprint, Integrity, Page};
     use tamsin_protocol::{Digest, Pseudonym};
 
     use super::*;
@@ -321,7 +368,14 @@ mod tests {
         let (time_ms, events) = (0, vec![Event::Resume]);
         for begun in [Write::Touch(1), Write::Append(2, Entry { time_ms, events })] {
             let ledger = Arc::new(RolledBack::default());
-            let outcome = write(ledger.clone(), begun, Before::default(), mpsc::channel(1).0).await;
+            let outcome = write(
+                ledger.clone(),
+                begun,
+                None,
+                Before::default(),
+                mpsc::channel(1).0,
+            )
+            .await;
             assert_eq!(ledger.tries.load(Ordering::SeqCst), 1, "it was tried again");
             assert!(matches!(outcome, Ok(Input::Warned)));
         }
@@ -340,7 +394,7 @@ mod tests {
                 heartbeat: 0,
                 claim: Some(1),
             };
-            let outcome = write(ledger.clone(), next, before, mpsc::channel(1).0).await;
+            let outcome = write(ledger.clone(), next, None, before, mpsc::channel(1).0).await;
             assert!(matches!(outcome, Ok(Input::Written)));
             assert_eq!(ledger.tries.load(Ordering::SeqCst), tries);
         }
@@ -353,7 +407,13 @@ mod tests {
             ledger.tries.store(tries, Ordering::SeqCst);
             let (time_ms, events) = (0, vec![Event::WereHeld(incompressible_patients())]);
             let large = Write::Append(2, Entry { time_ms, events });
-            let writing = tokio::spawn(write(ledger.clone(), large, Before::default(), inputs));
+            let writing = tokio::spawn(write(
+                ledger.clone(),
+                large,
+                None,
+                Before::default(),
+                inputs,
+            ));
             assert!(matches!(inbox.recv().await, Some(Input::Touching)));
             assert_eq!(matches!(inbox.recv().await, Some(Input::Touched)), is_sound);
             ledger.arrival.notify_one();

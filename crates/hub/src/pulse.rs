@@ -16,7 +16,7 @@ use tokio::time::sleep;
 
 const BEAT_EVERY: Duration = Duration::from_millis(200);
 /// A step that takes longer than this is taken for an endless loop.
-const STEP_MAX: Duration = Duration::from_secs(60);
+pub(crate) const STEP_MAX: Duration = Duration::from_secs(60);
 
 /// When the leader's step began, and how long the ledger is with the leader's last write.
 type Step = (Instant, LogIndex);
@@ -27,8 +27,7 @@ pub(crate) struct Pulse(watch::Sender<Option<Step>>);
 impl Pulse {
     pub(crate) fn start(ledger: Arc<dyn Ledger>) -> Self {
         let (steps, step) = watch::channel(None);
-        let thread = File::open("/proc/thread-self/stat").ok();
-        tokio::spawn(beat(ledger, step, thread));
+        tokio::spawn(beat(ledger, step, Effort::of_this_thread()));
         Self(steps)
     }
 
@@ -39,11 +38,11 @@ impl Pulse {
     }
 }
 
-async fn beat(ledger: Arc<dyn Ledger>, step: watch::Receiver<Option<Step>>, thread: Option<File>) {
+async fn beat(ledger: Arc<dyn Ledger>, step: watch::Receiver<Option<Step>>, thread: Effort) {
     let mut ticks = None;
     while step.has_changed().is_ok() {
         sleep(BEAT_EVERY).await;
-        let before = std::mem::replace(&mut ticks, thread.as_ref().and_then(processor_ticks));
+        let before = std::mem::replace(&mut ticks, thread.ticks());
         let step = *step.borrow();
         if let Some((began_at, length)) = step
             && ticks > before
@@ -55,13 +54,22 @@ async fn beat(ledger: Arc<dyn Ledger>, step: watch::Receiver<Option<Step>>, thre
     }
 }
 
-/// The sum of `utime` and `stime`, as `man proc_pid_stat` describes them.
-fn processor_ticks(stat: &File) -> Option<u64> {
-    let mut buffer = [0; 1024];
-    let length = stat.read_at(&mut buffer, 0).ok()?;
-    let (_, after_name) = str::from_utf8(&buffer[..length]).ok()?.rsplit_once(") ")?;
-    let times = after_name.split(' ').skip(11).take(2);
-    times.map(|ticks| ticks.parse::<u64>().ok()).sum()
+/// Shows whether a thread is getting on.
+pub(crate) struct Effort(Option<File>);
+
+impl Effort {
+    pub(crate) fn of_this_thread() -> Self {
+        Self(File::open("/proc/thread-self/stat").ok())
+    }
+
+    /// The sum of `utime` and `stime`, as `man proc_pid_stat` describes them.
+    pub(crate) fn ticks(&self) -> Option<u64> {
+        let mut buffer = [0; 1024];
+        let length = self.0.as_ref()?.read_at(&mut buffer, 0).ok()?;
+        let (_, after_name) = str::from_utf8(&buffer[..length]).ok()?.rsplit_once(") ")?;
+        let times = after_name.split(' ').skip(11).take(2);
+        times.map(|ticks| ticks.parse::<u64>().ok()).sum()
+    }
 }
 
 #[cfg(test)]

@@ -40,7 +40,7 @@ pub struct Answers {
 /// What a storm's three entries cost: the requests, the version, and the fence with the attestations.
 #[derive(Default, Serialize)]
 pub struct Storm {
-    /// The time to read ahead for the three, which a leader does on other threads while it writes each.
+    /// The time to read ahead for the three, which a leader does on other threads before it applies each.
     pub storm_reading_ms: f64,
     /// The time to apply each entry, by the clock.
     pub storm_apply_ms: Vec<f64>,

@@ -1,4 +1,4 @@
-//! A large entry is applied to a copy of the state while it is being written.
+//! An entry is applied to a copy of the state before it is written.
 
 use tamsin_hub_rules::Write;
 use tamsin_protocol::*;
@@ -20,17 +20,28 @@ fn asked_for(count: usize) -> (Script, Vec<Pseudonym>) {
     (script, patients)
 }
 
-/// Takes a storm to its completion. Returns all that the leader has said, and which entries were foreseen.
+/// The state after the entry in flight, and whether that is a large one.
+fn foresee(script: &Script) -> (tamsin_state::State, bool) {
+    let (mut state, entry) = (
+        script.hub.state().clone(),
+        script.hub.entry_in_flight().unwrap(),
+    );
+    let is_large = state.is_worth_a_copy(entry);
+    state.apply(entry);
+    (state, is_large)
+}
+
+/// Takes a storm to its completion. Returns all that the leader has said, and which foreseen entries were large.
 fn storm(may_foresee: bool) -> (String, Vec<&'static str>) {
     let (mut script, patients) = asked_for(5_000);
     let mut foreseen = Vec::new();
     let mut write = |script: &mut Script, name| {
         let write = script.hub.next_write(script.now, script.now);
         assert!(matches!(write, Some(Write::Append(..))));
-        match script.hub.foresee().filter(|_| may_foresee) {
-            Some(apply) => {
-                script.hub.written_as(script.now, apply(), &mut |_| {});
-                foreseen.push(name);
+        match may_foresee.then(|| foresee(script)) {
+            Some((state, is_large)) => {
+                script.hub.written_as(script.now, state, &mut |_| {});
+                foreseen.extend(is_large.then_some(name));
             }
             None => script.hub.written(script.now),
         }
@@ -73,7 +84,7 @@ fn a_foreseen_entry_leaves_no_trace_if_its_write_fails() {
     let (mut script, patients) = asked_for(5_000);
     script.hub.next_write(script.now, script.now).unwrap();
     let head = script.hub.state().head();
-    let foreseen = script.hub.foresee().unwrap()();
+    let (foreseen, _) = foresee(&script);
     assert!(foreseen.status(patients[0]).is_some());
     script.hub.overtaken(script.now);
     let (state, holder) = (script.hub.state(), SiteId(HOLDER));
@@ -86,5 +97,5 @@ fn a_foreseen_entry_leaves_no_trace_if_its_write_fails() {
 fn a_short_list_is_not_worth_a_copy() {
     let (mut script, _) = asked_for(500);
     script.hub.next_write(script.now, script.now).unwrap();
-    assert!(script.hub.foresee().is_none());
+    assert!(!foresee(&script).1);
 }

@@ -13,7 +13,7 @@ mod root;
 mod schedule;
 mod snapshot;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -127,16 +127,15 @@ impl Database {
         self.saving.is_some() && self.schedule.is_full()
     }
 
-    /// Ends the save that has finished, and starts one if it is due.
+    /// Ends the save that has finished, and starts one if it is due. Returns whether it did either.
     pub(crate) fn advance<O: Tables>(
         &mut self,
         owner: &mut O,
         state_of: fn(&O) -> &State,
         duty: Duty,
-    ) {
-        if self.saving.as_ref().is_some_and(JoinHandle::is_finished)
-            && let Err(error) = self.end_save(owner)
-        {
+    ) -> bool {
+        let has_ended = self.saving.as_ref().is_some_and(JoinHandle::is_finished);
+        if has_ended && let Err(error) = self.end_save(owner) {
             tracing::warn!(%error, "cannot write to this hub's database, so the changes stay in memory");
         }
         if self.lending.is_empty()
@@ -154,9 +153,11 @@ impl Database {
         if self.lender.take_wish_to_save() {
             self.schedule.hurry();
         }
-        if self.saving.is_none() && self.schedule.is_due() {
+        let begins = self.saving.is_none() && self.schedule.is_due();
+        if begins {
             self.begin_save(owner, state_of, FORMAT);
         }
+        has_ended || begins
     }
 
     fn begin_save<O: Tables>(&mut self, owner: &mut O, state_of: fn(&O) -> &State, format: u32) {

@@ -12,11 +12,11 @@ use tempfile::TempDir;
 use super::*;
 use crate::ledger_io;
 
-pub(super) const SITE: SiteId = SiteId(1);
+pub(crate) const SITE: SiteId = SiteId(1);
 const PATIENTS_AN_ENTRY: u64 = 40;
 
 /// A hub's ledger, state and database, beside a state that is never saved.
-pub(super) struct Rig {
+pub(crate) struct Rig {
     /// Rigs with different seeds have different patients.
     seed: u8,
     pub ledger: Arc<dyn Ledger>,
@@ -26,12 +26,12 @@ pub(super) struct Rig {
     pub dir: TempDir,
 }
 
-pub(super) fn patient(seed: u8, number: u64) -> Pseudonym {
+pub(crate) fn patient(seed: u8, number: u64) -> Pseudonym {
     let hash = Digest::of("test", &[&[seed], &number.to_le_bytes()]);
     Pseudonym(*hash.0.first_chunk().unwrap())
 }
 
-pub(super) fn enrolment(pseudonyms: Vec<Pseudonym>) -> Event {
+pub(crate) fn enrolment(pseudonyms: Vec<Pseudonym>) -> Event {
     Event::Enrol {
         site: SITE,
         pseudonyms,
@@ -130,7 +130,7 @@ impl Rig {
 }
 
 /// All that a state says of its patients and its entries.
-pub(super) fn answers(state: &State, seed: u8) -> String {
+pub(crate) fn answers(state: &State, seed: u8) -> String {
     let (entries, roster) = (state.last_index(), &state.member(SITE).unwrap().roster);
     let patients = (0..(entries + 1) * PATIENTS_AN_ENTRY).map(|number| {
         let patient = patient(seed, number);
@@ -143,7 +143,7 @@ pub(super) fn answers(state: &State, seed: u8) -> String {
 }
 
 /// The files of the database under `data_dir`, relative to that.
-pub(super) fn files(data_dir: &Path) -> Vec<PathBuf> {
+pub(crate) fn files(data_dir: &Path) -> Vec<PathBuf> {
     let folders = [folder(data_dir), folder(data_dir).join("tables")];
     let entries = folders
         .iter()
@@ -165,7 +165,7 @@ fn copy_database(data_dir: &Path) -> TempDir {
     copy
 }
 
-pub(super) fn flip_bit(path: &Path, at: u64) {
+pub(crate) fn flip_bit(path: &Path, at: u64) {
     let file = fs::File::options()
         .read(true)
         .write(true)

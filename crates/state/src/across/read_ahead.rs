@@ -14,11 +14,13 @@ const COPIED_STEPS_MIN: usize = 4_096;
 const OPEN_A_STEP_MAX: usize = 16;
 
 impl State {
-    /// Whether applying `entry` takes so long that another thread should do it, on a clone.
+    /// Whether applying `entry` to a second state would take longer than the first changes to a new clone.
     pub fn is_worth_a_copy(&self, entry: &Entry) -> bool {
         let erasures = &self.erasures;
         let steps = entry.events.iter().map(|event| match event {
             Event::Erase { requests, .. } => requests.len(),
+            Event::Enrol { pseudonyms, .. } => pseudonyms.len(),
+            Event::Confirm { seals, .. } => seals.len(),
             Event::Attest { attestation, .. } => attestation.pseudonyms().count(),
             Event::Publish(version) => {
                 let changes = version.changes.iter();
@@ -52,8 +54,8 @@ impl State {
             .read_pairs_ahead(pairs.map(|[one, other]| ends(one.pseudonym, other.pseudonym)));
     }
 
-    /// Work that another thread can do while `entry` is being written, so that [`Self::apply`] finds the
-    /// holders of its patients in memory. The leader has read their other rows in making the entry.
+    /// Work that reads side by side the holders of the patients of `entry`, so that [`Self::apply`] finds
+    /// them in memory. The leader has read their other rows in making the entry.
     pub fn reading_for(&self, entry: &Entry) -> Option<Box<dyn FnOnce() + Send>> {
         let patients = entry.events.iter().flat_map(|event| match event {
             Event::Enrol { pseudonyms, .. } => pseudonyms.clone(),
