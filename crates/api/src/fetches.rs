@@ -29,10 +29,15 @@ impl Fetches {
         }
     }
 
+    /// Has a fetch begin after this call.
+    pub fn hurry(&self) {
+        self.is_wanted.notify_one();
+    }
+
     /// Waits for a fetch that begins after this call.
     pub async fn next(&self) -> Outcome {
         let (asked_at, mut last) = (Instant::now(), self.last.subscribe());
-        self.is_wanted.notify_one();
+        self.hurry();
         loop {
             let seen = last.borrow_and_update().clone();
             match seen {

@@ -3,10 +3,10 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-use tamsin_client::shapes::LinkedIdentifier;
-use tamsin_office::Patients;
+use tamsin_client::shapes::{IDS_MAX, LinkedIdentifier};
+use tamsin_office::{List, Patients};
 use tamsin_protocol::{
-    Author, Digest, ErasureOrder, Identifier, Position, Preview, Pseudonym, Tag,
+    Author, Digest, ErasureOrder, Identifier, InList, Position, Preview, Pseudonym, Tag,
 };
 
 use crate::app::App;
@@ -33,13 +33,46 @@ pub struct Review {
     asked: Vec<Pseudonym>,
     /// For each of `asked`. Absent if the ledger is to follow whatever links it has.
     linked: Option<Vec<Vec<(Identifier, Author)>>>,
+    /// The name of the list as a part of which they were previewed.
+    list: Option<Tag>,
 }
 
+/// Who makes a request, and under which reference.
+pub type Sender<'a> = (&'a str, Option<&'a str>);
+
 impl Review {
-    /// Asks the ledger whom erasing these identifiers would erase now.
-    pub async fn of(app: &App, asked: Vec<Pseudonym>) -> Result<Self> {
-        let (previews, _) = app.site.preview(&asked).await?;
-        Ok(Self::from_previews(asked, &previews))
+    /// Asks the ledger whom erasing the identifiers of a `list` that has waited would erase now.
+    pub async fn of_list(app: &App, list: &List) -> Result<Self> {
+        let sender = (
+            &*list.request.requested_by,
+            list.request.reference.as_deref(),
+        );
+        Self::previewed(
+            app,
+            sender,
+            usize::MAX,
+            list.patients.asked().to_vec(),
+            None,
+        )
+        .await
+    }
+
+    /// A list that is sent again, or in parts, is previewed as it was before its first step. Its parts
+    /// have one sender, and were `shown` together.
+    async fn previewed(
+        app: &App,
+        sender: Sender<'_>,
+        linked_max: usize,
+        asked: Vec<Pseudonym>,
+        shown: Option<&[Pseudonym]>,
+    ) -> Result<Self> {
+        let common = fingerprint(shown.filter(|it| !it.is_empty()).unwrap_or(&asked));
+        let name = app.site.tag_of(&format!("list {sender:?} {common}"));
+        let previews = app.site.preview_in_list(name, linked_max, &asked).await?;
+        Ok(Self {
+            list: Some(name),
+            ..Self::from_previews(asked, &previews)
+        })
     }
 
     /// The same for approving the links' drafts in which they wait.
@@ -51,31 +84,38 @@ impl Review {
     pub fn from_previews(asked: Vec<Pseudonym>, previews: &[Preview]) -> Self {
         let linked = previews.iter().map(|preview| preview.linked.clone());
         let linked = Some(linked.collect());
-        Self { asked, linked }
+        Self {
+            asked,
+            linked,
+            list: None,
+        }
     }
 
     /// The review of a request whose sender was `shown` these linked identifiers, or nothing. If
     /// nobody has looked and no limit applies, the ledger is not asked first, which saves a write.
     pub async fn of_request(
         app: &App,
+        sender: Sender<'_>,
         asked: Vec<Pseudonym>,
         shown: Option<&[Pseudonym]>,
     ) -> Result<Self> {
         if shown.is_none() && !app.office.demands_approval() {
-            let linked = None;
-            return Ok(Self { asked, linked });
+            return Ok(Self {
+                asked,
+                ..Self::default()
+            });
         }
-        Self::of_draft_request(app, asked, shown).await
+        Self::of_draft_request(app, sender, asked, shown).await
     }
 
     /// The same, but it always asks the ledger, since a draft must show whom links add to it.
     pub async fn of_draft_request(
         app: &App,
+        sender: Sender<'_>,
         asked: Vec<Pseudonym>,
         shown: Option<&[Pseudonym]>,
     ) -> Result<Self> {
-        let (previews, _) = app.site.preview_within(LINKED_MAX, &asked).await?;
-        let mut review = Self::from_previews(asked, &previews);
+        let mut review = Self::previewed(app, sender, LINKED_MAX, asked, shown).await?;
         if let Some(shown) = shown {
             review.confine_to(shown);
         }
@@ -135,7 +175,12 @@ impl Review {
                 ..pseudonym.into()
             }
         };
-        self.asked.iter().enumerate().map(order).collect()
+        let mut orders = Vec::from_iter(self.asked.iter().enumerate().map(order));
+        if let Some(name) = self.list {
+            // A client sends a longer list in parts of the greatest length.
+            InList::mark(&mut orders, name, self.asked.len() < IDS_MAX);
+        }
+        orders
     }
 }
 

@@ -35,6 +35,8 @@ struct Batch {
     opened: Vec<Pseudonym>,
     origins: HashMap<Pseudonym, Origin>,
     persons: Vec<Vec<Pseudonym>>,
+    /// The persons of a list's earlier steps that have grown, each with the position of that step.
+    widened: Vec<(Position, Vec<Pseudonym>)>,
     /// The place in `persons` of the last one that lists each identifier.
     last_listed: HashMap<Pseudonym, usize>,
     /// How many identifiers they list.
@@ -291,11 +293,15 @@ impl EntryBuilder<'_> {
             let name = order.requester;
             self.question_carriers(Author { site, name }, order.pseudonym, &person);
         }
-        for (order, is_first_time) in named_again {
+        for &(order, is_first_time) in &named_again {
             let name = order.requester;
             self.reopen_drafts_of(Author { site, name }, order.pseudonym, is_first_time);
         }
-        self.note_cases(orders);
+        self.note_cases(orders, &named_again);
+        let case = orders.iter().map(|it| it.occasion.case).all_equal_value();
+        if let Some(case) = case.ok().flatten().filter(|_| !erased.is_empty()) {
+            self.events.push(Event::Case(position, case));
+        }
         self.name_drafts_around(&erased);
         if self.events.len() > events_before {
             self.note_step(site, orders, position);
@@ -395,7 +401,14 @@ impl EntryBuilder<'_> {
         batch.listed += self.note_reach(basis.site, order, position, &reached, ways);
         let reviewed = order.reviewed.as_deref().unwrap_or_default();
         let person = self.follow_links(batch, order.pseudonym, reviewed);
-        batch.add_person(person.clone());
+        if position == basis.position {
+            batch.add_person(person.clone());
+        } else {
+            batch.listed += person.len();
+            batch
+                .widened
+                .push((position, person.iter().copied().collect()));
+        }
         person
     }
 
@@ -443,7 +456,10 @@ impl EntryBuilder<'_> {
                 let was_known = |request: ErasureRequest| {
                     pair.holds_since(request.position) && other.position.precedes(request.position)
                 };
-                let was_due = pair.is_followed_at(cause.position) && !cause.reviewed;
+                // The ledger does not keep a review, but it has noted the pairs that the request has crossed.
+                let was_shown =
+                    other.position == cause.position && pair.is_chosen_by(cause.position);
+                let was_due = pair.is_followed_at(cause.position) && (!cause.reviewed || was_shown);
                 let was_approved = pair.is_chosen_by(cause.position)
                     && other.position != cause.position
                     && other.position.precedes(cause.position);
@@ -590,13 +606,10 @@ impl EntryBuilder<'_> {
         merge(&mut self.origins, batch.origins);
         merge(&mut self.erasing, batch.latest);
         self.listed += batch.listed;
-        self.events.extend(
-            batch
-                .persons
-                .into_iter()
-                .filter(|ids| !ids.is_empty())
-                .map(Event::Person),
-        );
+        // Each erasure takes the first person that lists it, which must be the widest of its own request.
+        let widened = batch.widened.into_iter().rev().sorted_by_key(|it| it.0);
+        let persons = widened.map(|(_, ids)| ids).chain(batch.persons);
+        (self.events).extend(persons.filter(|ids| !ids.is_empty()).map(Event::Person));
         Ok(())
     }
 }

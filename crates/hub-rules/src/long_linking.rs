@@ -121,7 +121,10 @@ impl EntryBuilder<'_> {
             },
             Call::Erase(orders) => orders.iter().map(|order| order.pseudonym).collect(),
             Call::Query(
-                Query::Preview(ids) | Query::PreviewApprovals(ids) | Query::Namesakes(ids),
+                Query::Preview(ids)
+                | Query::PreviewInList(_, ids)
+                | Query::PreviewApprovals(ids)
+                | Query::Namesakes(ids),
             ) => ids.clone(),
             Call::Query(Query::Withdrawn(pairs)) => pairs.concat(),
             _ => return true,

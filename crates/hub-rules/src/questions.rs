@@ -20,6 +20,8 @@ const LATE_DRAFTS_BYTES_MAX: usize = 4 << 20;
 
 /// No more cases than this are noted for one number.
 const CASES_MAX: usize = 64;
+/// A list that names more erased identifiers than this under a new case, as a nightly job's may, costs no row for each.
+const NAMED_AGAIN_MAX: usize = 64;
 
 impl EntryBuilder<'_> {
     /// Every chart that has ever had `number`.
@@ -195,26 +197,41 @@ impl EntryBuilder<'_> {
         let Occasion {
             case, is_repeat, ..
         } = order.occasion;
-        is_repeat || case.is_some_and(|case| self.links.cases_of(order.pseudonym).contains(&case))
+        let is_known = |case| {
+            self.state.first_case_of(order.pseudonym) == Some(case)
+                || self.links.cases_of(order.pseudonym).contains(&case)
+        };
+        is_repeat || case.is_some_and(is_known)
     }
 
-    /// Notes the case of each request for a number that has left a chart, whose draft an officer may cancel.
-    pub(super) fn note_cases(&mut self, orders: &[ErasureOrder]) {
-        if !self.links.may_have_numbers() {
-            return;
-        }
+    /// Notes the case of each request for a number that has left a chart, whose draft an officer may cancel. A chart may
+    /// also come later, so the same goes for a few orders that are `named_again`. The first case is kept anyway.
+    pub(super) fn note_cases(
+        &mut self,
+        orders: &[ErasureOrder],
+        named_again: &[(&ErasureOrder, bool)],
+    ) {
+        let has_left_a_chart = |order: &&ErasureOrder| {
+            let number = order.pseudonym;
+            let parted = self.state.links().parted_from(number);
+            (self.links.neighbours(number).chain(parted))
+                .any(|id| !self.is_erased(id) && self.links.said_of(number, id).is_empty())
+        };
+        let with_case =
+            |order: &&ErasureOrder| order.occasion.case.is_some() && !order.pseudonym.is_stay();
+        let beside_charts = orders.iter().filter(|_| self.links.may_have_numbers());
+        let again = named_again
+            .iter()
+            .filter(|_| named_again.len() <= NAMED_AGAIN_MAX);
+        let due = (beside_charts.filter(with_case).filter(has_left_a_chart))
+            .chain(again.map(|it| it.0).filter(with_case));
         let remark = |order: &ErasureOrder| {
             let (number, case) = (order.pseudonym, order.occasion.case?);
-            let mut others = self
-                .links
-                .neighbours(number)
-                .chain(self.state.links().parted_from(number));
-            others.find(|&id| !self.is_erased(id) && self.links.said_of(number, id).is_empty())?;
             let (ends, remark) = ([number; 2], Remark::Asked { case });
             (self.is_erased(number) && self.links.cases_of(number).len() < CASES_MAX)
                 .then_some(PairRemark { ends, remark })
         };
-        let remarks = Vec::from_iter(orders.iter().filter_map(remark));
+        let remarks = Vec::from_iter(due.filter_map(remark));
         self.restore_links(remarks, Vec::new());
     }
 

@@ -89,7 +89,7 @@ impl Lane {
 pub(super) fn least_work(state: &State, site: SiteId, call: &Call, bytes: usize) -> Work {
     let named = call.pseudonyms();
     let work = match call {
-        Call::Query(Query::Proof(Wanted::Extract { .. })) => {
+        Call::Query(Query::Proof(Wanted::Extract { part: 0, .. })) => {
             state.member(site).map_or(0, |it| it.roster.len() / 2)
         }
         Call::Query(
@@ -107,6 +107,7 @@ pub(super) fn least_work(state: &State, site: SiteId, call: &Call, bytes: usize)
             | Query::Received { .. }
             | Query::Trail(_)
             | Query::Deposits(_)
+            | Query::Proof(Wanted::Extract { .. })
             | Query::Contribution(_),
         ) => SCAN_WORK,
         Call::Query(Query::Erasures { .. }) | Call::CheckTrail(_) => named * STATUS_WORK,
@@ -156,6 +157,7 @@ impl EntryBuilder<'_> {
                     pseudonyms: named, ..
                 }
                 | Query::Preview(named)
+                | Query::PreviewInList(_, named)
                 | Query::PreviewApprovals(named)
                 | Query::Namesakes(named),
             )

@@ -68,28 +68,38 @@ impl Question {
         self.reached == pseudonyms.len() || now >= self.asked_at + WAIT_MAX_MS.min(*wait_ms)
     }
 
-    /// How many patients it names, if it is a lookup or a preview, and else zero.
-    pub(crate) fn patients_named(&self) -> usize {
+    /// How many patients it is about, counted to `most` at least, if the state is enough to answer it. Else zero.
+    pub(crate) fn patients(&self, state: &State, most: usize) -> usize {
         match &self.query {
             Query::Erasures { pseudonyms, .. }
             | Query::Preview(pseudonyms)
+            | Query::PreviewInList(_, pseudonyms)
             | Query::PreviewApprovals(pseudonyms)
             | Query::Namesakes(pseudonyms) => pseudonyms.len(),
             Query::Grounds(pairs) => pairs.len(),
+            Query::Drafts(None) | Query::DraftsFrom(_) => {
+                state.count_waiting_links(self.site, most)
+            }
             _ => 0,
         }
     }
 
-    /// The answer to a lookup or a preview, for which the state is enough.
+    /// The answer to a lookup, a preview or a list of drafts, for which the state is enough.
     pub(crate) fn look_patients_up(&self, state: &State) -> Answer {
+        let unknown = || state.erasures().unknown_rosters().iter().copied().collect();
+        let drafts = |links| Answer::Drafts(state.dated(links, clock::wall_ms()));
         match &self.query {
+            &Query::DraftsFrom(start) => drafts(state.waiting_links_from(self.site, start)),
+            Query::Drafts(None) => drafts(state.waiting_links(self.site)),
+            Query::Drafts(Some(position)) => drafts(state.draft(*position)),
             Query::Erasures { pseudonyms, .. } => {
                 Answer::Erasures(state.status_list(self.site, pseudonyms))
             }
-            Query::Preview(pseudonyms) => Answer::Preview(
-                state.previews(pseudonyms),
-                state.erasures().unknown_rosters().iter().copied().collect(),
-            ),
+            Query::Preview(pseudonyms) => Answer::Preview(state.previews(pseudonyms), unknown()),
+            Query::PreviewInList(name, pseudonyms) => {
+                let steps = (state.cut_requests()).steps_of(self.site, *name, clock::wall_ms());
+                Answer::Preview(state.previews_in_list(steps, pseudonyms), unknown())
+            }
             Query::PreviewApprovals(waiting) => {
                 Answer::Preview(state.previews_of_approvals(waiting), Vec::new())
             }
@@ -108,10 +118,10 @@ impl Question {
     ) -> Reply {
         let state = rules.state();
         let overview = || rules.overview(clock::now(), clock::wall_ms());
-        let drafts = |links| Some(Answer::Drafts(state.dated(links, clock::wall_ms())));
         let answer = match &self.query {
             Query::Erasures { .. }
             | Query::Preview(_)
+            | Query::PreviewInList(..)
             | Query::PreviewApprovals(_)
             | Query::Grounds(_)
             | Query::Namesakes(_) => Ok(Some(self.look_patients_up(state))),
@@ -132,9 +142,8 @@ impl Question {
             Query::ChartAuthors(draft) => {
                 Ok(Some(Answer::ChartAuthors(state.chart_authors(*draft))))
             }
-            &Query::DraftsFrom(start) => Ok(drafts(state.waiting_links_from(self.site, start))),
-            Query::Drafts(None) => Ok(drafts(state.waiting_links(self.site))),
-            Query::Drafts(Some(position)) => Ok(drafts(state.draft(*position))),
+            Query::Drafts(_) | Query::DraftsFrom(_) => Ok(Some(self.look_patients_up(state))),
+            Query::RoomForList => Ok(None),
             Query::Proof(_) => unreachable!("the prover's queue takes these"),
             Query::Version(name) => Ok(state.version(*name).map(Answer::Version)),
             Query::Contribution(name) => manifest(state, ledger, self.site, *name),

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::io;
 use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
 
 use ed25519_dalek::SigningKey;
 use tamsin_hub_rules::Hub;
@@ -17,6 +18,8 @@ use crate::input::{Caller, Input};
 const QUEUE_MAX: usize = 1_024;
 /// A site that has not answered a roster snapshot in this time cannot issue proofs just now.
 const PATIENCE_MS: Millis = 5_000;
+/// A site has at least this long to ask for the next part of an extract.
+const SWEEP_EVERY: Duration = Duration::from_secs(15);
 
 struct Waiting {
     caller: Caller,
@@ -50,9 +53,20 @@ impl ProofQueue {
         std::thread::Builder::new()
             .name("prover".into())
             .spawn(move || {
-                for job in queue {
-                    let (caller, reply) = job(&mut prover);
-                    _ = inputs.blocking_send(Input::Proven(caller, Box::new(reply)));
+                let mut swept_at = Instant::now();
+                loop {
+                    match queue.recv_timeout(SWEEP_EVERY) {
+                        Ok(job) => {
+                            let (caller, reply) = job(&mut prover);
+                            _ = inputs.blocking_send(Input::Proven(caller, Box::new(reply)));
+                        }
+                        Err(mpsc::RecvTimeoutError::Timeout) => {}
+                        Err(mpsc::RecvTimeoutError::Disconnected) => return,
+                    }
+                    if swept_at.elapsed() >= SWEEP_EVERY {
+                        prover.forget_idle_extracts();
+                        swept_at = Instant::now();
+                    }
                 }
             })?;
         Ok(Self {
@@ -112,7 +126,9 @@ impl ProofQueue {
                         match prover.fulfil(waiting.proof_task, &roster_snapshot) {
                             Ok(bytes) => (caller, Reply::Answer(Answer::Proof(bytes.into()))),
                             Err(error) => {
-                                tracing::error!(%error, "cannot give a proof");
+                                if error.is_fault() {
+                                    tracing::error!(%error, "cannot give a proof");
+                                }
                                 (caller, Reply::Unavailable(error.to_string()))
                             }
                         }

@@ -1,4 +1,4 @@
-//! Answers long lookups and previews on other threads, each from its own snapshot of the state.
+//! Answers long lookups, previews and lists of drafts on other threads, each from its own snapshot of the state.
 //!
 //! The rules hand a query over only after a write that followed it, and the snapshot is taken later
 //! still, so invariant 5 holds. The reply goes back through the rules, which hold it for the keepers.
@@ -32,7 +32,7 @@ impl Readers {
 
     /// Has another thread answer `question`, or gives it back if that would not spare the driver.
     pub(crate) fn take(&self, state: &State, link: LinkId, question: Question) -> Option<Question> {
-        if question.patients_named() < NAMED_MIN {
+        if question.patients(state, NAMED_MIN) < NAMED_MIN {
             return Some(question);
         }
         let Ok(turn) = Arc::clone(&self.turns).try_acquire_owned() else {

@@ -24,6 +24,19 @@ pub enum Unprovable {
     Unreadable(LogIndex, Box<dyn Error + Send + Sync>),
     #[error("entry {0} of the ledger is not what the hub's state says")]
     Mismatch(LogIndex),
+    #[error(
+        "the extract that this audit had begun is gone, as after a change of leader; ask again"
+    )]
+    ExtractIsGone,
+    #[error("the hub is giving long extracts to other audits; ask again")]
+    TooManyExtracts,
+}
+
+impl Unprovable {
+    /// Whether something is wrong with the hub, so that asking again may not help.
+    pub fn is_fault(&self) -> bool {
+        !matches!(self, Self::ExtractIsGone | Self::TooManyExtracts)
+    }
 }
 
 /// What an entry's header has that the entry itself does not.

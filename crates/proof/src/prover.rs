@@ -3,15 +3,21 @@
 //! A [`ProofTask`] takes what it needs from the hub's state. The [`Prover`] does the reading,
 //! hashing and signing, on any thread, from the archive and a [`RosterSnapshot`].
 
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+
 use ed25519_dalek::SigningKey;
-use tamsin_protocol::{Answer, LogIndex, RosterSnapshot, SiteId, Wanted};
+use tamsin_protocol::{Answer, Digest, LogIndex, RosterSnapshot, SiteId, Wanted};
 use tamsin_state::State;
 
 use crate::archive::{Archive, Source, Stub, Unprovable};
-use crate::audit::UnsignedExtract;
+use crate::audit::{ExtractUnderWay, PART_PATIENTS};
 use crate::certificate::ErasureEntries;
 use crate::encoding::encode;
 use crate::notes;
+
+/// Each takes 32 bytes for each patient, and keeps a snapshot of the state.
+const LONG_EXTRACTS_MAX: usize = 8;
 
 /// A proof to be made.
 pub struct ProofTask {
@@ -22,10 +28,14 @@ pub struct ProofTask {
 
 enum Task {
     Certificate(Box<ErasureEntries>),
-    Head { since: Option<u64> },
+    Head {
+        since: Option<u64>,
+    },
     Entry(Stub),
     Keys,
-    Extract(Box<UnsignedExtract>),
+    /// With its nonce. A clone of the state costs nothing here, and a roster may have millions of patients.
+    BeginExtract(Digest, Box<State>),
+    ExtractPart(Digest, u32),
 }
 
 impl ProofTask {
@@ -47,12 +57,11 @@ impl ProofTask {
             }
             Wanted::Head { .. } | Wanted::Entry(_) => return Err(Answer::NotFound),
             Wanted::Keys => (Task::Keys, state.last_index()),
-            Wanted::Extract { nonce } => (
-                Task::Extract(Box::new(
-                    UnsignedExtract::new(state, asker, nonce).ok_or(Answer::NotFound)?,
-                )),
-                0,
-            ),
+            Wanted::Extract { nonce, part: 0 } => {
+                state.member(asker).ok_or(Answer::NotFound)?;
+                (Task::BeginExtract(nonce, Box::new(state.clone())), 0)
+            }
+            Wanted::Extract { nonce, part } => (Task::ExtractPart(nonce, part), 0),
         };
         Ok((
             Self {
@@ -69,6 +78,8 @@ impl ProofTask {
 pub struct Prover {
     archive: Archive,
     key: SigningKey,
+    /// Each site's extract of which further parts are due, and whether one was asked for lately.
+    extracts: HashMap<SiteId, (ExtractUnderWay, bool)>,
 }
 
 impl Prover {
@@ -77,7 +88,25 @@ impl Prover {
         Self {
             archive: Archive::new(source),
             key,
+            extracts: HashMap::new(),
         }
+    }
+
+    /// Drops the extracts of which no part was asked for since the last call.
+    pub fn forget_idle_extracts(&mut self) {
+        (self.extracts).retain(|_, (_, is_wanted)| std::mem::take(is_wanted));
+    }
+
+    fn next_part(
+        &mut self,
+        asker: SiteId,
+        mut extract: ExtractUnderWay,
+    ) -> Result<Vec<u8>, Unprovable> {
+        let part = extract.next_part(&mut self.archive, &self.key)?;
+        if !extract.has_ended() {
+            self.extracts.insert(asker, (extract, true));
+        }
+        Ok(encode(&part))
     }
 
     /// The bytes of an [`Answer::Proof`], which [`decode`](crate::decode) reads as [`Wanted`]
@@ -107,9 +136,22 @@ impl Prover {
                 &note(),
             )),
             Task::Keys => encode(&notes::site_keys(roster_snapshot, &origin)),
-            Task::Extract(extract) => {
-                encode(&extract.sign(&mut self.archive, &origin, &self.key)?)
+            Task::BeginExtract(nonce, state) => {
+                self.extracts.remove(&asker);
+                let is_long =
+                    (state.member(asker)).is_some_and(|it| it.roster.len() > PART_PATIENTS);
+                if is_long && self.extracts.len() >= LONG_EXTRACTS_MAX {
+                    return Err(Unprovable::TooManyExtracts);
+                }
+                self.next_part(asker, ExtractUnderWay::new(*state, asker, nonce))?
             }
+            Task::ExtractPart(nonce, part) => match self.extracts.entry(asker) {
+                Entry::Occupied(found) if found.get().0.is_at(nonce, part) => {
+                    let (extract, _) = found.remove();
+                    self.next_part(asker, extract)?
+                }
+                _ => return Err(Unprovable::ExtractIsGone),
+            },
         })
     }
 }

@@ -279,15 +279,14 @@ impl Story {
         wanted: Wanted,
         roster_snapshot: &RosterSnapshot,
     ) -> T {
+        let (proof_task, _) = ProofTask::new(&self.state, ISSUER, wanted).unwrap();
+        crate::decode(&self.prover().fulfil(proof_task, roster_snapshot).unwrap()).unwrap()
+    }
+
+    pub fn prover(&self) -> Prover {
         let entries = self.entries.clone();
         let source = move |log_index| Ok(entries[log_index as usize - 1].clone());
-        let (proof_task, _) = ProofTask::new(&self.state, ISSUER, wanted).unwrap();
-        crate::decode(
-            &Prover::new(Box::new(source), key(HUB))
-                .fulfil(proof_task, roster_snapshot)
-                .unwrap(),
-        )
-        .unwrap()
+        Prover::new(Box::new(source), key(HUB))
     }
 
     pub fn evidence(&self, number: u32, roster_snapshot: &RosterSnapshot) -> Evidence {

@@ -16,20 +16,24 @@ pub struct InList {
 }
 
 impl InList {
-    /// Makes one list of these `orders`. Approvals need none, since they cross no number.
+    /// Makes one list of these `orders`. Approvals need none, since they cross no number, and a review has named its own.
     pub fn join(orders: &mut [ErasureOrder]) {
         let [first, _, ..] = orders else {
             return;
         };
-        if first.approves.is_some() {
+        if first.approves.is_some() || first.occasion.list.is_some() {
             return;
         }
         let terms = encode(&(first.requester, first.occasion.case));
         let ids = Vec::from_iter(orders.iter().map(|order| order.pseudonym.0));
         let digest = Digest::of("tamsin list of orders 1", &[&terms, ids.as_flattened()]);
-        let name = Tag(std::array::from_fn(|at| digest.0[at]));
+        Self::mark(orders, Tag(std::array::from_fn(|at| digest.0[at])), true);
+    }
+
+    /// Makes these `orders` a part of the list of this `name`, and says whether it `ends` with them.
+    pub fn mark(orders: &mut [ErasureOrder], name: Tag, ends: bool) {
         for (left, order) in orders.iter_mut().rev().enumerate() {
-            let is_last = left == 0;
+            let is_last = ends && left == 0;
             order.occasion.list = Some(Self { name, is_last });
         }
     }

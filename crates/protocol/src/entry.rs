@@ -386,6 +386,8 @@ pub enum Event {
     ListStep(crate::ListStep),
     /// What is left of the approvals whose orders precede this. This is of the fourth vocabulary.
     Approved(Vec<crate::ApprovedOrder>),
+    /// The requests at this position have this [case](crate::Occasion::case). This is of the fourth vocabulary.
+    Case(crate::Position, crate::Tag),
 }
 
 /// The terms on which a federation starts.

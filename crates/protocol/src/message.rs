@@ -326,6 +326,7 @@ impl Call {
             | Self::Query(
                 Query::Erasures { pseudonyms, .. }
                 | Query::Preview(pseudonyms)
+                | Query::PreviewInList(_, pseudonyms)
                 | Query::PreviewApprovals(pseudonyms),
             )
             | Self::CheckLoad(pseudonyms)
@@ -405,6 +406,11 @@ impl Reply {
                       entries, so a restored hub could lose them; `tamsin status` names those \
                       keepers; send this again once more of their sites are running";
         Self::Unavailable(reason.into())
+    }
+
+    /// The refusal of a call that would have to wait too long.
+    pub fn overloaded() -> Self {
+        Self::Unavailable("the hub is overloaded".into())
     }
 
     /// What a client hears of an identifier that is [held back](Self::HeldBack).

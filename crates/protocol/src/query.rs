@@ -45,6 +45,10 @@ pub enum Query {
     },
     /// What erasing these identifiers would find.
     Preview(Vec<Pseudonym>),
+    /// The same as a part of the list with this [name](crate::InList::name), whose earlier steps do not count.
+    PreviewInList(Tag, Vec<Pseudonym>),
+    /// Whether the leader would take a long list now. It refuses the question if not, and else answers [`Answer::NotFound`].
+    RoomForList,
     /// What approving the drafts in which these identifiers wait would erase. It is answered with [`Answer::Preview`].
     PreviewApprovals(Vec<Pseudonym>),
     /// The links that wait in the asking site's drafts, or in the one draft with this position.
@@ -143,8 +147,9 @@ pub enum Wanted {
     Entry(LogIndex),
     /// Text: the keys with which sites cosign.
     Keys,
-    /// The signed extract of what the asking site has committed to, and its annex.
-    Extract { nonce: Digest },
+    /// A part of the signed extract of what the asking site has committed to, and of its annex. The parts
+    /// are counted from zero, and must be asked for in turn.
+    Extract { nonce: Digest, part: u32 },
 }
 
 /// The answer to the [`Query`] of the same name.

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tamsin_proof::audit::{Challenge, Statement};
+use tamsin_proof::audit::{Annex, Challenge, ExtractPart, SignedExtract, Statement};
 use tamsin_protocol::{Digest, Wanted};
 use tokio::sync::{Mutex, OwnedRwLockReadGuard, OwnedRwLockWriteGuard, RwLock};
 use tokio::time::sleep;
@@ -61,12 +61,15 @@ impl Site {
             Duration::ZERO
         };
         let before = self.status_once_at_rest(patience).await?;
-        let (extract, annex) = self.proof(Wanted::Extract { nonce }).await?;
+        let first_part = self.proof(Wanted::Extract { nonce, part: 0 }).await?;
         let after = self.status().await?;
         let (layout, learner) = (after.engine.layout)
             .zip(after.engine.learner)
             .ok_or_else(|| Error::unavailable("this site has not begun to train"))?;
-        if pause_loads {
+        // The later parts are of the same moment as the first, so only a pause keeps loads waiting for them.
+        let closed = pause_loads.then_some(closed);
+        let (extract, annex) = self.rest_of_extract(nonce, first_part).await?;
+        if let Some(closed) = closed {
             *pause = Some((nonce, closed));
             let gate = Arc::clone(&self.loads);
             tokio::spawn(async move {
@@ -87,5 +90,20 @@ impl Site {
             readings: self.custody.names_of_readings(),
             has_waiting_layout: after.engine.has_waiting_layout,
         })
+    }
+
+    async fn rest_of_extract(
+        &self,
+        nonce: Digest,
+        mut parts: ExtractPart,
+    ) -> Result<(SignedExtract, Annex), Error> {
+        let mut part = 0;
+        loop {
+            if let Some(whole) = parts.take_whole() {
+                return Ok(whole);
+            }
+            part += 1;
+            parts.extend(self.proof(Wanted::Extract { nonce, part }).await?);
+        }
     }
 }

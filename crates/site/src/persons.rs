@@ -142,7 +142,19 @@ impl Site {
         self.preview_within(usize::MAX, pseudonyms).await
     }
 
-    /// The same, but refused once links add more than `linked_max` identifiers in all.
+    /// The same for a part of the list of this `name`, which may have taken some steps already. It is refused once
+    /// links add more than `linked_max` identifiers in all.
+    pub async fn preview_in_list(
+        &self,
+        name: Tag,
+        linked_max: usize,
+        pseudonyms: &[Pseudonym],
+    ) -> Result<Vec<Preview>, Error> {
+        let query = |some| Query::PreviewInList(name, some);
+        Ok(self.previews(query, linked_max, pseudonyms).await?.0)
+    }
+
+    /// A [preview](Self::preview) that is refused once links add more than `linked_max` identifiers in all.
     pub async fn preview_within(
         &self,
         linked_max: usize,
@@ -159,7 +171,7 @@ impl Site {
 
     async fn previews(
         &self,
-        query: fn(Vec<Pseudonym>) -> Query,
+        query: impl Fn(Vec<Pseudonym>) -> Query,
         linked_max: usize,
         pseudonyms: &[Pseudonym],
     ) -> Result<(Vec<Preview>, Vec<SiteId>), Error> {

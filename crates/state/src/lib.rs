@@ -259,6 +259,7 @@ impl State {
                 self.persons.cut_requests.note_step(now.time_ms, step);
             }
             Event::Approved(orders) => (self.persons.cut_requests.approved).extend(orders.clone()),
+            &Event::Case(position, case) => self.persons.cases.insert(position, case),
             Event::BeginEra => {}
             Event::Restate(batch) => self.restate_more(*batch),
             Event::RowsWritten(rows) => self.persons.note_rows_written(log_index, rows),

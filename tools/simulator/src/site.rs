@@ -392,10 +392,7 @@ impl SiteProcess {
                 holdings.iter().map(|&(pseudonym, _)| pseudonym).collect(),
             )),
             ClientRequest::Erase(orders) => {
-                // The rest of a list has its name already.
-                if orders.iter().all(|order| order.occasion.list.is_none()) {
-                    tamsin_protocol::InList::join(orders);
-                }
+                tamsin_protocol::InList::join(orders);
                 env.oracle.persons.ask(site_id(self.index), orders);
                 Some(Waiting::Erasure(orders.clone(), env.oracle.told))
             }

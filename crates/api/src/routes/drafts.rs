@@ -32,6 +32,9 @@ use crate::{askers, reach};
 /// Another hospital can cause a draft here, and the hub does not announce it.
 const REFRESH_EVERY: Duration = Duration::from_secs(10);
 
+/// So many waiting links are fetched in about the time that a decision takes.
+const AWAITED_LINKS_MAX: usize = 2_000;
+
 /// How long a cancellation waits for the ledger to witness it.
 const WITNESS_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -600,9 +603,14 @@ pub async fn watch_links(app: App) {
     app.link_fetches.run(REFRESH_EVERY, fetch).await;
 }
 
-/// Tries once. Each try fetches every waiting link, so all who call at one moment share one.
+/// Tries once. Each try fetches every waiting link, so all who call at one moment share one. If those are many, the
+/// caller does not wait, and the counts in the status follow a little later.
 pub async fn refresh(app: &App) {
-    _ = app.link_fetches.next().await;
+    let are_many = app.waiting_links.borrow().len() > AWAITED_LINKS_MAX;
+    match are_many {
+        true => app.link_fetches.hurry(),
+        false => _ = app.link_fetches.next().await,
+    }
 }
 
 async fn fetch_links(app: &App) -> Result<(), tamsin_site::Error> {
@@ -639,9 +647,12 @@ async fn describe(app: &App, links: &[WaitingLink], with_reviews: bool) -> Resul
     let waiting: Vec<Vec<Pseudonym>> = by_draft(links).map(waiting_ends).collect();
     // One identifier may wait in thousands of drafts.
     let distinct = waiting_ends(links);
-    let previews = app.site.preview_approvals(&distinct).await?;
-    let previews: HashMap<_, _> = std::iter::zip(distinct, previews).collect();
-    let (names, reasons) = (Names::new(app), Reasons::of(app, links).await?);
+    let (previews, reasons) = tokio::join!(
+        app.site.preview_approvals(&distinct),
+        Reasons::of(app, links)
+    );
+    let previews: HashMap<_, _> = std::iter::zip(distinct, previews?).collect();
+    let (names, reasons) = (Names::new(app), reasons?);
     let summary = |(links, waiting): (_, Vec<Pseudonym>)| {
         let own = waiting.iter().map(|id| previews[id].clone()).collect_vec();
         let (mut draft, review) = (
@@ -660,7 +671,7 @@ async fn describe(app: &App, links: &[WaitingLink], with_reviews: bool) -> Resul
 
 /// Until a list is approved its links are followed afresh. Afterwards it can only shrink.
 async fn review_list(app: &App, list: &List) -> Result<Review> {
-    let mut review = Review::of(app, list.patients.asked().to_vec()).await?;
+    let mut review = Review::of_list(app, list).await?;
     if list.stage != ListStage::Waiting {
         review.confine_to(list.patients.all());
     }

@@ -39,7 +39,7 @@ pub async fn clear_inputs(
     for (_, list) in app.office.open_lists() {
         drafted.extend(list.patients.all());
         // Links and charts may have come since the draft was made.
-        let review = Review::of(&app, list.patients.asked().to_vec()).await?;
+        let review = Review::of_list(&app, &list).await?;
         drafted.extend(review.patients().all());
     }
     let (persons, _) = app.site.preview(&pseudonyms).await?;

@@ -251,14 +251,14 @@ impl LeaderState {
             ToHub::Call(id, call) => {
                 self.gathering.note_call(now);
                 self.cut_off_loads.note_call(state, site, id, &call);
-                let is_turned_away = self.turns_away(site, &call);
+                let is_turned_away = self.turns_away(now, site, &call);
                 let session = self.sessions.get_mut(&site).expect("it has called");
                 if is_turned_away
                     || !session
                         .calls
                         .push(state, self.budget, now, site, (id, call))
                 {
-                    let busy = Reply::Unavailable("the hub is overloaded".into());
+                    let busy = Reply::overloaded();
                     outputs.push(Output::Send(session.link, ToSite::Reply(id, busy)));
                 }
                 true

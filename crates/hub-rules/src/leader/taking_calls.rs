@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use tamsin_protocol::{CALL_PATIENTS_MAX, Call, Event, Millis, Reply, SiteId};
+use tamsin_protocol::{CALL_PATIENTS_MAX, Call, Event, Millis, Query, Reply, SiteId};
 use tamsin_state::State;
 
 use super::LeaderState;
@@ -19,6 +19,9 @@ use crate::work::{Budget, Lane, Work, least_work, work_of_attestation};
 /// at once, and not when its time is up. A hospital's own lists count twice, so that it cannot fill the line.
 const LISTS_AHEAD_MAX: usize = 16;
 
+/// A site that was told of room for a list has this long to send it.
+const PROMISE_MS: Millis = 4_000;
+
 /// Lists and attestations wait no longer for keepers that have saved nothing for this long, since they may be down.
 const KEEPERS_WAIT_MS: Millis = 4_000;
 
@@ -27,6 +30,8 @@ const KEEPERS_WAIT_MS: Millis = 4_000;
 pub(super) struct Intake {
     clocks: Clocks,
     lookups_taken: u64,
+    /// The sites that were told of room for a list, each with how long that holds.
+    promised: Vec<(SiteId, Millis)>,
     /// Whether the last entry had much work of long calls.
     was_long: bool,
     /// Whether its attestations left no room for a long call.
@@ -100,19 +105,37 @@ impl Round {
 }
 
 impl LeaderState {
-    /// Whether `call` is a long list that could not begin in time. The rest of one that was cut always may.
-    pub(super) fn turns_away(&mut self, site: SiteId, call: &Call) -> bool {
+    /// Whether `call` is a long list that could not begin in time, or asks on behalf of one. The rest of one that
+    /// was cut always may begin, and so may one that was just promised room.
+    pub(super) fn turns_away(&mut self, now: Millis, site: SiteId, call: &Call) -> bool {
         let session = self.sessions.get_mut(&site).expect("it has called");
-        if !matches!(call, Call::Erase(orders) if orders.len() > self.budget.short_call) {
-            return false;
-        } else if let Some(others) = session.cut_lists.checked_sub(1) {
-            session.cut_lists = others;
-            return false;
+        let promised = &mut self.intake.promised;
+        promised.retain(|&(_, until)| now < until);
+        match call {
+            Call::Query(Query::RoomForList) => {}
+            Call::Erase(orders) if orders.len() > self.budget.short_call => {
+                if let Some(others) = session.cut_lists.checked_sub(1) {
+                    session.cut_lists = others;
+                    return false;
+                } else if let Some(place) = promised.iter().position(|it| it.0 == site) {
+                    promised.remove(place);
+                    return false;
+                }
+            }
+            _ => return false,
         }
         let all = self.sessions.values().chain([&self.sessions[&site]]);
         let lists = all.flat_map(|session| session.calls.erasures());
-        let work = lists.map(|waiting| waiting.work.min(self.budget.step));
-        work.sum::<Work>() >= LISTS_AHEAD_MAX * CALL_PATIENTS_MAX
+        let work: Work = lists.map(|it| it.work.min(self.budget.step)).sum();
+        let coming: usize = promised
+            .iter()
+            .map(|it| 1 + usize::from(it.0 == site))
+            .sum();
+        let is_full = work / CALL_PATIENTS_MAX + coming >= LISTS_AHEAD_MAX;
+        if !is_full && matches!(call, Call::Query(_)) {
+            promised.push((site, now + PROMISE_MS));
+        }
+        is_full
     }
 
     /// Whether lists or attestations must wait, because the keepers lack the copies of more than so many `steps`. Every
@@ -289,7 +312,7 @@ impl LeaderState {
     pub(super) fn add_lookups(&mut self, entry: &mut EntryBuilder) {
         for session in self.sessions.values_mut() {
             while let Some(id) = session.calls.pop_stale_lookup(entry.now) {
-                let busy = Reply::Unavailable("the hub is overloaded".into());
+                let busy = Reply::overloaded();
                 self.deferred
                     .push((session.link, DeferredReply::Reply(id, busy)));
             }

@@ -1,4 +1,5 @@
-//! A list that is cut into steps anywhere reaches whom it reaches whole, and whom its preview named.
+//! A list that is cut into steps anywhere reaches whom it reaches whole, and whom its preview named. A lost
+//! ledger changes nothing of that.
 //!
 //! The histories are drawn, since lists need more charts and more steps than can all be tried.
 
@@ -67,6 +68,21 @@ impl Situation {
         situation
     }
 
+    /// A recovery repeats what was decided, and decides nothing anew.
+    fn changes_by_a_recovery(&self, cast: &[Chart]) -> [(&'static str, BTreeSet<Id>); 3] {
+        let (was, is) = (&self.ledger, &self.ledger.recovered(cast));
+        let kept = (&was.erased() & &is.erased()).into_iter();
+        let parted = kept.filter(|&id| !was.person_of(id).is_subset(&is.person_of(id)));
+        [
+            ("a recovery erases others", &was.erased() ^ &is.erased()),
+            (
+                "a recovery leaves other drafts",
+                &was.set_aside() ^ &is.set_aside(),
+            ),
+            ("a recovery parts a person", parted.collect()),
+        ]
+    }
+
     /// Sends `list` with a cut after each of `ends`. After each step but the last, `between` may
     /// act, and says whether the reply was lost with its leader, so that the site sends that step again.
     fn send(
@@ -115,6 +131,11 @@ fn explore(cast: &'static [Chart], histories: usize) {
             &whole,
             &whole.ledger.erased() ^ &shown,
         );
+        let mut decided = whole.clone();
+        (0..dice.below(3)).for_each(|_| decided.take_any(&mut dice, false));
+        for (kind, ids) in decided.changes_by_a_recovery(cast) {
+            blame(kind, &decided, ids);
+        }
         let left_wrong = |after: &Situation| {
             let found = judge_what_is_left(&before.ledger, (&after.ledger, &after.truth));
             BTreeSet::from_iter(found.into_iter().map(|(_, id)| id))
@@ -138,6 +159,10 @@ fn explore(cast: &'static [Chart], histories: usize) {
                 &cut,
                 &left_wrong(&cut) - &left_wrong(&whole),
             );
+
+            for (kind, ids) in cut.changes_by_a_recovery(cast) {
+                blame(kind, &cut, ids);
+            }
 
             // Others send charts and links, and decide drafts, between the steps.
             let (mut cut, mut seen, mut by_others) = (before.clone(), Vec::new(), BTreeSet::new());

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use ed25519_dalek::SigningKey;
+use itertools::Itertools;
 use tamsin_protocol::*;
 use tamsin_state::State;
 
@@ -132,6 +133,7 @@ impl Ledger {
         entry.erase(None, SITES[0], orders.split_at(count)).unwrap();
         let events = entry.events;
         self.write(events);
+        assert!(!self.0.erasures().has_unresolved());
     }
 
     /// Returns false if the step is refused, or says nothing that the ledger takes.
@@ -189,6 +191,42 @@ impl Ledger {
         let events = entry.events;
         self.write(events);
         is_taken
+    }
+
+    /// What the keepers' copies make of a ledger that has lost all but the rosters of `cast`.
+    pub fn recovered(&self, cast: &[Chart]) -> Self {
+        let (mut subjects, mut reach) = (Vec::new(), Reach::default());
+        while reach != self.0.reach() {
+            let page = self.0.page_after(reach, self.0.reach());
+            subjects.extend(page.0);
+            reach = page.1;
+        }
+        let mut ledger = Self::holding(cast);
+        ledger.write(vec![Event::Halt { epoch: 1 }]);
+        let (key, membership) = (self.entry().receipt_key, self.0.governance().membership());
+        let issue = |it: Subject| key.issue(it, it.sender_key(membership));
+        let receipts = subjects.into_iter().map(issue).sorted_by_key(Receipt::turn);
+        for (_, receipts) in &receipts.chunk_by(Receipt::turn) {
+            let mut entry = ledger.entry();
+            entry.restore(SITES[0], receipts.collect()).unwrap();
+            let events = entry.events;
+            ledger.write(events);
+        }
+        ledger.write(SITES.map(|site| Event::Vouch { site }).into());
+        ledger.write(vec![Event::Resume]);
+        while ledger.0.erasures().has_unresolved() {
+            let mut entry = ledger.entry();
+            entry.resolve_persons(&mut Default::default());
+            let events = entry.events;
+            ledger.write(events);
+        }
+        ledger
+    }
+
+    /// The erased identifiers that the erasure of `id` counts as its person.
+    pub fn person_of(&self, id: Id) -> BTreeSet<Id> {
+        let members = self.0.erasures().members(pseudonym(id));
+        members.map(|(member, _)| id_of(member)).collect()
     }
 
     pub fn erased(&self) -> BTreeSet<Id> {

@@ -347,6 +347,44 @@ fn approving_a_charts_draft_gives_an_addendum_to_an_erasure_that_found_nobody() 
 }
 
 #[test]
+fn an_approved_charts_erasure_gets_an_addendum_when_another_chart_of_its_patient_is_approved() {
+    for asked in [10, 1] {
+        let mut script = with_charts(&[]);
+        script.chart(10, 50, &[1]);
+        script.call(1, Call::erase([id(asked)]));
+        script.chart(20, 50, &[1]);
+        script.approve_draft_of(20);
+        script.pass(3 * LEASE_MS, &[1, 2, 3]);
+        assert_eq!(script.status(id(20)).unwrap().stage, Stage::Complete);
+        script.chart(30, 50, &[1]);
+        script.enrol(3, id(30));
+        script.approve_draft_of(30);
+        for erased in [asked, 20] {
+            let addenda = script.status(id(erased)).unwrap().addenda;
+            let sites = Vec::from_iter(addenda.iter().map(|addendum| addendum.site));
+            assert_eq!(sites, [SiteId(3)], "{erased} after a request for {asked}");
+        }
+    }
+}
+
+#[test]
+fn a_repeat_elsewhere_opens_no_cancelled_draft_of_a_chart_that_came_after_the_request() {
+    let mut script = with_charts(&[]);
+    let ask = |script: &mut Script, site, case| {
+        let mut order = ErasureOrder::from(id(1));
+        order.occasion.case = Some(Tag([case; 6]));
+        script.call(site, Call::Erase(vec![order]));
+        script.fates()
+    };
+    ask(&mut script, 1, 1);
+    ask(&mut script, 1, 2);
+    script.chart(20, 90, &[1]);
+    script.cancel_draft_of(20);
+    assert_eq!([1, 2].map(|case| ask(&mut script, 2, case)), [[[], []]; 2]);
+    assert_eq!(ask(&mut script, 2, 3), [vec![], vec![20]]);
+}
+
+#[test]
 fn a_number_stays_contested_when_its_carriers_drafts_are_cancelled() {
     let mut script = with_charts(&MISTYPED);
     script.check_erasing(20, &[20], &[10, 30]);

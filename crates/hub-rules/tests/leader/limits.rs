@@ -287,6 +287,7 @@ fn a_member_cannot_hold_the_leader_with_questions_that_are_short_to_ask_and_long
     }
     let extract = Query::Proof(Wanted::Extract {
         nonce: Digest::default(),
+        part: 0,
     });
     for (query, most) in [(Query::Network, 64), (extract, 1)] {
         (0..1_000).for_each(|id| {

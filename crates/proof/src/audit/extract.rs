@@ -6,8 +6,7 @@ use serde::{Deserialize, Serialize};
 use tamsin_founding::Trust;
 use tamsin_protocol::governance::Record;
 use tamsin_protocol::{
-    Digest, Entry, LogIndex, Manifest, ModelSpec, Pseudonym, RosterStatus, ShardHead, ShardId,
-    SiteId,
+    Digest, Entry, Manifest, ModelSpec, Pseudonym, RosterStatus, ShardHead, ShardId, SiteId,
 };
 use tamsin_state::State;
 use tamsin_transparency::Head;
@@ -109,91 +108,166 @@ fn statement(extract: &Extract, origin: &str) -> Vec<u8> {
     encode(&("tamsin extract 1", origin, extract))
 }
 
-/// An extract that still lacks what only the archive has.
-pub(crate) struct UnsignedExtract {
-    extract: Extract,
-    annex: Annex,
-    included: Option<(LogIndex, Digest)>,
+/// One answer lists this many patients, in half a megabyte, which crosses a narrow link in the time that a question has.
+pub(crate) const PART_PATIENTS: usize = 1 << 15;
+
+/// One answer to [`Wanted::Extract`](tamsin_protocol::Wanted::Extract).
+#[derive(Default, Serialize, Deserialize)]
+pub struct ExtractPart {
+    held: Vec<Pseudonym>,
+    unpurged: Vec<Pseudonym>,
+    erased: Vec<Pseudonym>,
+    /// The last part has the extract, and the annex without those three lists.
+    end: Option<(SignedExtract, Annex)>,
 }
 
-impl UnsignedExtract {
-    pub(crate) fn new(state: &State, site: SiteId, nonce: Digest) -> Option<Self> {
-        let included = state
-            .member(site)?
-            .slot_at(state.last_index())
-            .and_then(|(log_index, name)| Some((log_index, name?)));
-        let (mut held, mut erased, mut unpurged) = (Vec::new(), Vec::new(), Vec::new());
-        let purges_may_wait = state.plans().serving.spec.serve_while_retraining_ms() > 0;
-        for (pseudonym, listing) in state.listings(site) {
-            if purges_may_wait && listing == RosterStatus::Owed {
-                unpurged.push(pseudonym);
-            }
-            match listing {
-                RosterStatus::Held(_) | RosterStatus::Owed => held.push(pseudonym),
-                RosterStatus::Purged | RosterStatus::Attested => erased.push(pseudonym),
-            }
-        }
-        let annex = Annex {
-            spec: state.plans().serving.spec.clone(),
-            budget: state.plans().serving.budget,
-            hospitals: state
-                .members()
-                .filter(|(_, member)| !member.removed)
-                .count(),
-            has_candidate: state.plans().candidate.is_some(),
-            membership: state.governance().membership_records(),
-            held,
-            set_aside: state.set_aside_at(site),
-            unpurged,
-            reprieved: state
-                .reprieves_at(site)
-                .map(|reprieve| reprieve.pseudonym)
-                .collect(),
-            erased,
-        };
-        let (head, time_ms) = (state.head(), state.time_ms(state.last_index())?);
-        Some(Self {
-            extract: Extract {
-                site,
-                nonce,
-                head,
-                time_ms,
-                slot: None,
-                annex: Digest::default(),
-            },
-            annex,
-            included,
-        })
+impl ExtractPart {
+    /// Adds the `next` part.
+    pub fn extend(&mut self, next: Self) {
+        self.held.extend(next.held);
+        self.unpurged.extend(next.unpurged);
+        self.erased.extend(next.erased);
+        self.end = next.end;
     }
 
-    pub(crate) fn sign(
-        self,
+    /// The extract and its annex, once the last part has been added.
+    pub fn take_whole(&mut self) -> Option<(SignedExtract, Annex)> {
+        let (extract, annex) = self.end.take()?;
+        Some((extract, std::mem::take(self).fill(annex)))
+    }
+
+    fn fill(mut self, annex: Annex) -> Annex {
+        // Erased stays are on no roster, and come last.
+        for list in [&mut self.held, &mut self.unpurged, &mut self.erased] {
+            list.sort();
+        }
+        Annex {
+            held: self.held,
+            unpurged: self.unpurged,
+            erased: self.erased,
+            ..annex
+        }
+    }
+
+    fn of(listings: Vec<(Pseudonym, RosterStatus)>, purges_may_wait: bool) -> Self {
+        let mut part = Self::default();
+        for (pseudonym, listing) in listings {
+            if purges_may_wait && listing == RosterStatus::Owed {
+                part.unpurged.push(pseudonym);
+            }
+            match listing {
+                RosterStatus::Held(_) | RosterStatus::Owed => part.held.push(pseudonym),
+                RosterStatus::Purged | RosterStatus::Attested => part.erased.push(pseudonym),
+            }
+        }
+        part
+    }
+}
+
+/// An extract that is being handed out, all from one snapshot of the state.
+pub(crate) struct ExtractUnderWay {
+    state: State,
+    site: SiteId,
+    nonce: Digest,
+    parts_given: u32,
+    /// The patients of the roster who are in none of those.
+    rest: std::vec::IntoIter<Pseudonym>,
+    given: ExtractPart,
+}
+
+impl ExtractUnderWay {
+    pub(crate) fn new(state: State, site: SiteId, nonce: Digest) -> Self {
+        let roster = state
+            .member(site)
+            .into_iter()
+            .flat_map(|it| it.roster.iter());
+        Self {
+            rest: Vec::from_iter(roster.map(Pseudonym)).into_iter(),
+            state,
+            site,
+            nonce,
+            parts_given: 0,
+            given: ExtractPart::default(),
+        }
+    }
+
+    /// Whether this `part` of the extract with this `nonce` is its next.
+    pub(crate) fn is_at(&self, nonce: Digest, part: u32) -> bool {
+        (self.nonce, self.parts_given) == (nonce, part)
+    }
+
+    pub(crate) fn has_ended(&self) -> bool {
+        self.rest.len() == 0
+    }
+
+    pub(crate) fn next_part(
+        &mut self,
         archive: &mut Archive,
-        origin: &str,
         key: &SigningKey,
-    ) -> Result<(SignedExtract, Annex), Unprovable> {
-        let Self {
-            extract,
-            annex,
-            included,
-        } = self;
+    ) -> Result<ExtractPart, Unprovable> {
+        let (state, site) = (&self.state, self.site);
+        let patients = Vec::from_iter(self.rest.by_ref().take(PART_PATIENTS));
+        let mut listings = state.erasures().listings(site, &patients);
+        if self.has_ended() {
+            listings.extend(state.stay_listings(site));
+        }
+        let purges_may_wait = state.plans().serving.spec.serve_while_retraining_ms() > 0;
+        let mut part = ExtractPart::of(listings, purges_may_wait);
+        self.given.held.extend(&part.held);
+        self.given.unpurged.extend(&part.unpurged);
+        self.given.erased.extend(&part.erased);
+        self.parts_given += 1;
+        if self.has_ended() {
+            let annex = self.annex_without_roster();
+            let digest = std::mem::take(&mut self.given).fill(annex.clone()).digest();
+            part.end = Some((self.sign(digest, archive, key)?, annex));
+        }
+        Ok(part)
+    }
+
+    fn annex_without_roster(&self) -> Annex {
+        let state = &self.state;
+        let reprieves = state.reprieves_at(self.site);
+        Annex {
+            spec: state.plans().serving.spec.clone(),
+            budget: state.plans().serving.budget,
+            hospitals: state.members().filter(|(_, it)| !it.removed).count(),
+            has_candidate: state.plans().candidate.is_some(),
+            membership: state.governance().membership_records(),
+            held: Vec::new(),
+            set_aside: state.set_aside_at(self.site),
+            unpurged: Vec::new(),
+            reprieved: reprieves.map(|reprieve| reprieve.pseudonym).collect(),
+            erased: Vec::new(),
+        }
+    }
+
+    fn sign(
+        &self,
+        annex: Digest,
+        archive: &mut Archive,
+        key: &SigningKey,
+    ) -> Result<SignedExtract, Unprovable> {
+        let (state, site) = (&self.state, self.site);
+        let slot = state
+            .member(site)
+            .and_then(|it| it.slot_at(state.last_index()));
+        let included = slot.and_then(|(log_index, name)| Some((log_index, name?)));
         let slot = included.map(|(log_index, name)| {
-            let manifest =
-                Entry::manifest_at(log_index, extract.site, |log_index| archive.read(log_index))?;
+            let manifest = Entry::manifest_at(log_index, site, |it| archive.read(it))?;
             Ok((name, manifest.ok_or(Unprovable::Mismatch(log_index))?))
         });
-        let slot = slot.transpose()?;
         let extract = Extract {
-            slot,
-            annex: annex.digest(),
-            ..extract
-        };
-        Ok((
-            SignedExtract {
-                signature: key.sign(&statement(&extract, origin)),
-                extract,
-            },
+            site,
+            nonce: self.nonce,
+            head: state.head(),
+            time_ms: state.time_ms(state.last_index()).unwrap_or(0),
+            slot: slot.transpose()?,
             annex,
-        ))
+        };
+        Ok(SignedExtract {
+            signature: key.sign(&statement(&extract, state.origin())),
+            extract,
+        })
     }
 }

@@ -6,8 +6,8 @@ mod tests;
 
 use std::collections::BTreeSet;
 
-pub(crate) use extract::UnsignedExtract;
-pub use extract::{Annex, Extract, SignedExtract};
+pub use extract::{Annex, Extract, ExtractPart, SignedExtract};
+pub(crate) use extract::{ExtractUnderWay, PART_PATIENTS};
 use serde::{Deserialize, Serialize};
 use tamsin_founding::Trust;
 use tamsin_protocol::governance::Record;

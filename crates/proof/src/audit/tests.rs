@@ -10,12 +10,7 @@ fn report() -> Report {
     let mut story = Story::new();
     story.enrol(ISSUER, 0..5);
     story.publish_clean(ISSUER);
-    let (extract, _): (SignedExtract, Annex) = story.prove(
-        Wanted::Extract {
-            nonce: Digest([7; 32]),
-        },
-        &story.roster_snapshot(&SITES),
-    );
+    let (extract, _) = extract_of(&story);
     let replays = [0, 1]
         .map(tamsin_protocol::ShardId::Member)
         .map(|shard| Replay {
@@ -131,9 +126,7 @@ fn a_patient_counts_as_erased_from_the_purge_on_though_the_retraining_may_take_d
     story.enrol(ISSUER, 0..2);
     story.request([0]);
     let is_erased = |story: &Story| {
-        let nonce = Digest([7; 32]);
-        let (_, annex): (SignedExtract, Annex) =
-            story.prove(Wanted::Extract { nonce }, &story.roster_snapshot(&SITES));
+        let (_, annex) = extract_of(story);
         [0, 1].map(|number| annex.is_erased(&patient(number)))
     };
     assert_eq!(is_erased(&story), [false, false]);
@@ -181,5 +174,49 @@ fn an_audit_of_every_shard_that_skipped_a_check_has_passed_only_in_part() {
     assert!(verdict(|reading| reading.contribution = None).starts_with("Passed in part"));
     assert!(
         verdict(|reading| reading.files.stray_checkpoints = None).starts_with("Passed in part")
+    );
+}
+
+const NONCE: Digest = Digest([7; 32]);
+
+fn extract_of(story: &Story) -> (SignedExtract, Annex) {
+    let wanted = Wanted::Extract {
+        nonce: NONCE,
+        part: 0,
+    };
+    let mut part: ExtractPart = story.prove(wanted, &story.roster_snapshot(&SITES));
+    part.take_whole().unwrap()
+}
+
+#[test]
+fn a_long_extract_comes_in_short_parts_that_are_all_of_one_moment() {
+    let mut story = Story::new();
+    let count = 2 * PART_PATIENTS as u32 + 1;
+    story.enrol(ISSUER, 0..count);
+    let mut many = Vec::from_iter((0..count).map(patient));
+    many.sort();
+    let (snapshot, mut prover) = (story.roster_snapshot(&SITES), story.prover());
+    let mut ask = |story: &Story, part, sweeps| {
+        (0..sweeps).for_each(|_| prover.forget_idle_extracts());
+        let wanted = Wanted::Extract { nonce: NONCE, part };
+        let (task, _) = crate::ProofTask::new(&story.state, ISSUER, wanted).unwrap();
+        let bytes = prover.fulfil(task, &snapshot).ok()?;
+        assert!(bytes.len() < 600_000);
+        crate::decode::<ExtractPart>(&bytes).ok()
+    };
+    let mut parts = ask(&story, 0, 0).unwrap();
+    story.enrol(ISSUER, count..count + 5);
+    assert!(ask(&story, 2, 0).is_none(), "no part can be left out");
+    for part in [1, 2] {
+        assert!(parts.take_whole().is_none());
+        parts.extend(ask(&story, part, 1).unwrap());
+    }
+    let (signed, annex) = parts.take_whole().unwrap();
+    assert!(annex.held == many && annex.digest() == signed.extract.annex);
+
+    ask(&story, 0, 0).unwrap();
+    assert!(
+        ask(&story, 1, 2).is_none(),
+        "an abandoned extract is dropped"
     );
 }

@@ -71,6 +71,7 @@ impl Identities<'_> {
             numbers.chain([chart]).map(move |number| (chart, number))
         });
         let (mut rivals, mut seen) = (Vec::new(), BTreeSet::new());
+        let request = self.state.erasures.get(asked).map(|it| it.position);
         for (chart, number) in pairs {
             // The pairs of an erased number are drafts themselves, unless they were cancelled.
             let is_erased = person.contains(&number) || self.is_erased(number);
@@ -78,13 +79,29 @@ impl Identities<'_> {
                 continue;
             }
             let others = self.charts_around(number).into_iter();
-            let others = others.filter(|chart| !person.contains(chart));
+            let others = others.filter(|&chart| {
+                !person.contains(&chart)
+                    && !request.is_some_and(|it| self.was_cleared_since(it, chart, number))
+            });
             if let Some(found) = self.pair_up(chart, number, is_erased, others) {
                 seen.insert(number);
                 rivals.extend(found);
             }
         }
         self.unasked(rivals, person)
+    }
+
+    /// Whether `chart` has waited in the draft of the erased `number` in place of a question for the request at `request`,
+    /// and an officer has cancelled that since. A recovery, which judges that request again, must not ask anew.
+    fn was_cleared_since(&self, request: Position, chart: Pseudonym, number: Pseudonym) -> bool {
+        let Some(erased) = self.state.erasures.get(number).map(|it| it.position) else {
+            return false;
+        };
+        let pair = self.graph.pair(ends(chart, number));
+        let is_later =
+            |word: &PatientLink| self.is_decision(word, number) && request.precedes(word.position);
+        pair.words().iter().any(is_later)
+            && (erased.precedes(request) || pair.evidence().all(|it| erased.precedes(it.position)))
     }
 
     /// The questions that are due because `newcomers` have gained `number`. A newcomer may be the erased chart or

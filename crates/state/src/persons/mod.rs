@@ -12,7 +12,9 @@ use std::collections::BTreeSet;
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
-use tamsin_protocol::{LinkState, LogIndex, LongRequest, PatientLink, Position, Pseudonym, SiteId};
+use tamsin_protocol::{
+    LinkState, LogIndex, LongRequest, PatientLink, Position, Pseudonym, SiteId, Tag,
+};
 use tamsin_tables::{Map, tables};
 
 use self::cut_requests::CutRequests;
@@ -26,6 +28,8 @@ pub(crate) struct Persons {
     pub(crate) links: Links,
     pub(crate) long_requests: LongRequests,
     pub(crate) cut_requests: CutRequests,
+    /// The case of the requests at each position, if they have one.
+    pub(crate) cases: Map<Position, Tag, { 1 << 10 }>,
     /// The links that wait in drafts, by site, position and ends.
     pub(crate) drafts: Map<(SiteId, Position, [Pseudonym; 2]), ()>,
     /// The id of every draft that has ever waited, and whether the first vocabulary has seen it decided.
@@ -45,7 +49,7 @@ pub(crate) struct Persons {
     last_position: Position,
 }
 
-tables!(Persons: links, long_requests, drafts, draft_ids, set_aside, position_times);
+tables!(Persons: links, long_requests, cases, drafts, draft_ids, set_aside, position_times);
 
 impl Persons {
     pub(crate) fn note_position(&mut self, position: Position) {

@@ -123,7 +123,9 @@ impl Taking {
         for newcomers in parts {
             let ids = newcomers.ids_to_erase(app).await?;
             let asked = app.site.identify_for_lookup(&ids).await?;
-            let review = Review::of_request(app, asked, newcomers.reviewed.as_deref()).await?;
+            let sender = (&*self.who, Some(&*self.reference));
+            let review =
+                Review::of_request(app, sender, asked, newcomers.reviewed.as_deref()).await?;
             all.extend_from_slice(review.patients().all());
         }
         Ok(app.office.needs_approval(&self.who, &all))

@@ -61,13 +61,20 @@ impl State {
         if self.log.vocabulary() < Vocabulary::FOURTH {
             return;
         }
-        let purged = person.iter().filter(|&&id| self.is_ever_purged(id));
-        let purged = purged.copied().collect_vec();
-        if purged.is_empty() {
+        let Some(&first) = person.iter().find(|&&id| self.is_ever_purged(id)) else {
             return;
-        }
+        };
         let unpurged = person.iter().flat_map(|&id| self.unpurged_holders(id));
         let unpurged = unpurged.collect_vec();
+        if unpurged.is_empty() {
+            return;
+        }
+        // An approval does not list the charts that earlier ones have joined to the same patient.
+        let joined = self
+            .erased_with(first)
+            .into_iter()
+            .chain(person.iter().copied());
+        let purged = BTreeSet::from_iter(joined.filter(|&id| self.is_ever_purged(id)));
         for erasure in purged {
             // The holders of its own identifiers take their steps again after a recovery, and are not late.
             let own = BTreeSet::from_iter(self.erasures.members(erasure).map(|(id, _)| id));

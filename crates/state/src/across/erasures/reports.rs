@@ -240,7 +240,7 @@ impl State {
     }
 
     /// The stays that `site` must keep out, in no order. It owes nothing for its predecessors'.
-    fn stay_listings(&self, site: SiteId) -> Vec<(Pseudonym, RosterStatus)> {
+    pub fn stay_listings(&self, site: SiteId) -> Vec<(Pseudonym, RosterStatus)> {
         let mut listings = self.erasures.listings(site, &self.erasures.stays_at(site));
         let predecessors = self.federation.governance().predecessors_of(site);
         let inherited = predecessors.flat_map(|former| self.stays_asked_by(former));

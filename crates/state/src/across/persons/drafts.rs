@@ -40,6 +40,13 @@ impl Pair {
 }
 
 impl State {
+    /// The case of the request that has erased `pseudonym`. A lost ledger forgets it.
+    pub fn first_case_of(&self, pseudonym: Pseudonym) -> Option<Tag> {
+        self.persons
+            .cases
+            .get(self.erasures.get(pseudonym)?.position)
+    }
+
     /// Whether any draft has ever had this id.
     pub fn has_had_draft(&self, id: Position) -> bool {
         self.persons.draft_ids.get(id).is_some() || !self.cancellation_of(id).is_empty()
@@ -245,11 +252,22 @@ impl State {
         self.waiting_links_from(site, Position::default())
     }
 
-    /// The page of those that begins with the draft `start`.
+    /// About how many those are, or `most` if they are more. This reads no link.
+    pub fn count_waiting_links(&self, site: SiteId, most: usize) -> usize {
+        let filed = self.sites_shown_at(site).flat_map(|whose| {
+            let first = (whose, Position::default(), Default::default());
+            self.persons.drafts.group(first, |(whose, ..)| whose)
+        });
+        filed.take(most).count()
+    }
+
+    fn sites_shown_at(&self, site: SiteId) -> impl Iterator<Item = SiteId> {
+        (self.sites_with_drafts()).filter(move |&whose| whose == site || !self.belongs(whose))
+    }
+
+    /// The page of the waiting links of `site` that begins with the draft `start`.
     pub fn waiting_links_from(&self, site: SiteId, start: Position) -> Vec<WaitingLink> {
-        let sites = self.sites_with_drafts();
-        let sites = sites.filter(|&whose| whose == site || !self.belongs(whose));
-        let links = self.filed_at(sites, start);
+        let links = self.filed_at(self.sites_shown_at(site), start);
         links.take(DRAFT_PAGE_LINKS).collect()
     }
 

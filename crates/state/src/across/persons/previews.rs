@@ -13,7 +13,7 @@ use super::outlooks::Holds;
 use crate::erasures::{Hold, Located};
 use crate::identities::stated::Identities;
 use crate::persons::links::Carrier;
-use crate::{Erasure, Reached, State, ends};
+use crate::{EarlierSteps, Erasure, Reached, State, ends};
 
 /// A [`Remainder`] lists this many erasures. One reply may have 50,000.
 const LISTED_MAX: usize = 4;
@@ -170,16 +170,26 @@ impl State {
 
     /// What erasing each of these now would find, or each of the first ones if their persons are large.
     pub fn previews(&self, pseudonyms: &[Pseudonym]) -> Vec<Preview> {
-        self.previews_by(pseudonyms, false)
+        self.previews_in_list(EarlierSteps::default(), pseudonyms)
+    }
+
+    /// The same as they are judged in a list that has taken these `steps`.
+    pub fn previews_in_list(&self, steps: EarlierSteps, pseudonyms: &[Pseudonym]) -> Vec<Preview> {
+        self.previews_by(self.identities().before(steps), pseudonyms, false)
     }
 
     /// The same for approving the drafts in which they wait.
     pub fn previews_of_approvals(&self, waiting: &[Pseudonym]) -> Vec<Preview> {
-        self.previews_by(waiting, true)
+        self.previews_by(self.identities(), waiting, true)
     }
 
-    fn previews_by(&self, pseudonyms: &[Pseudonym], are_approvals: bool) -> Vec<Preview> {
-        let (identities, mut remainders, mut work) = (self.identities(), Remainders::new(self), 0);
+    fn previews_by(
+        &self,
+        identities: Identities,
+        pseudonyms: &[Pseudonym],
+        are_approvals: bool,
+    ) -> Vec<Preview> {
+        let (mut remainders, mut work) = (Remainders::new(self), 0);
         let preview = |&id| {
             let has_room = work + identities.pairs_read() < PREVIEW_WORK_MAX;
             has_room
@@ -224,13 +234,13 @@ impl State {
         let (graph, is_erased) = (self.persons.links.graph(), |id| {
             self.erasures.get(id).is_some()
         });
-        let reached = match (is_erased(asked), is_approval) {
+        let reached = match (identities.is_erased(asked), is_approval) {
             (true, _) => Reached::default(),
             (false, true) => identities.reach_of_approval(asked),
             (false, false) => identities.reach(asked),
         };
         let ways = reached.ways_from(asked, |_| true);
-        let taken = ways.iter().filter(|&&[_, to]| !is_erased(to));
+        let taken = ways.iter().filter(|&&[_, to]| !identities.is_erased(to));
         let linked = taken.filter_map(|&step| {
             let word = reached.word_of_step(&graph, step)?;
             Some((word.identifier(step[1]), word.author))
