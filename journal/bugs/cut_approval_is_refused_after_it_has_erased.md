@@ -11,4 +11,5 @@
 **The test.** [Its script](../../tests/known_bugs/fixed/cut_approval_is_refused_after_it_has_erased.py) failed before the fix, and passes with it.
 
 **What it costs.** Only the site's limit of 50,000 identifiers a call now bounds such a step, so an approval of hundreds of very widely linked persons can hold the leader up. An approval that is longer than one call is still sent in parts.
-This is the third bug of cut lists. A better rule would have the first step decide the whole request, and later steps only carry that out.
+
+**Since then.** This was the third bug of cut lists. Approvals are cut again, but [their first step decides](../decisions/cutting-a-request-into-steps.md), so neither cost remains. The leader's tests are in `cut_approvals.rs`.

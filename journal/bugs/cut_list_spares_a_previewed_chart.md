@@ -10,4 +10,6 @@
 
 **The test.** `a_placeholder_on_many_charts_does_not_part_the_orders_of_a_list` in the leader's tests.
 
-**What it costs.** Such a step can take five budgets of work. [The decision](../decisions/the-leaders-turns-and-budgets.md) says what is left.
+**What it costs.** Such a step can take five budgets of work.
+
+**Since then.** This fix had holes too, and [one rule](../decisions/cutting-a-request-into-steps.md) has replaced it.

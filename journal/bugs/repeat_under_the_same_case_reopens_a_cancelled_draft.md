@@ -10,4 +10,4 @@
 
 **The test.** `test_a_repeat_that_needs_an_approval_opens_no_cancelled_draft` in `tests/test_strangers.py`.
 
-**What is left.** The ledger notes a case only if the number leaves a chart at that time, since a note for every request would slow each storm. So if the stranger's chart came later, the first repeat at another hospital still opens his draft, once.
+**What was left.** If the stranger's chart came later, the first repeat at another hospital still opened his draft. That has [a page of its own](repeat_elsewhere_reopens_a_later_charts_draft.md).

@@ -28,7 +28,7 @@ A run on 400 real sites agreed: 300 to 670 calls stood unanswered, the storm's c
 | **The leader takes the beginning, and the site sends the rest** | Chosen. The protocol already allowed it. |
 | The leader gives each call a deadline | It would have to guess the site's, which moves with every grant. |
 | **The site says when it has given a call up** | Chosen. That goes ahead of its next call, so no later call can pass one that then still takes effect. |
-| A repeat joins the call under way | Not built. The first try is now dropped, and a repeat that is answered needs its own receipts and statuses. |
+| A repeat joins the call under way | Not built in the leader, which drops the first try. [The site now does it](ten-times-too-many-lists.md). |
 
 One unit of work is a request for a patient without links. A step has 65,536 for long calls and attestations together, so a plain list of 50,000 stays one entry. Short calls have a quarter of that besides.
 A linked identifier counts 8, a pair 3, an enrolment 2, and an attested erasure a half, or 4 if its rows are on the disk. **These weights are estimates, and were not fitted.**
@@ -62,6 +62,7 @@ The second and the fifth row also have the other changes of that day, among them
   The existing cases of that rule passed without this, and the test needed a new one.
 - **That rule first stopped at the budget, in the middle of such a group.** An outside test had 60 charts share a placeholder number. Its list of 120 ids then left 56 previewed charts in drafts, which dbdcff31 had erased.
   Now a group stays whole for up to four budgets, and beyond that keeps the list's order, and each order with those for whom it takes along. That also mends longer lists of that kind, on which dbdcff31 failed too. An order for an id that is erased already brings no others along. `a_placeholder_on_many_charts_does_not_part_the_orders_of_a_list` shows it.
+  [One rule](cutting-a-request-into-steps.md) has since replaced all of that.
 - Ties went to the lowest site number at first, which cost the last hospitals some of their turns.
 
 ## The simulator
@@ -74,5 +75,5 @@ That check counts requests, and not rows or receipts. Scripted tests count those
 1. **A step is far from the aim of 100 ms.** A plain list of 50,000 takes 0.07 s to build and 0.2 s to apply. It stays one entry, because each further one costs a round of bases.
 2. **A step of 1,630 persons with charts took 1 to 1.6 s** on the busy machine. A quarter of the hub's samples were in counting its work, which finds each order's reach a first time. That could run on eight threads.
 3. **A linked list now takes more steps,** and each costs a round trip, the rest of the list on the line, and new bases. 50,000 numbers that are all on two charts take about 30. We have not timed that at 400 hospitals.
-4. A group of connected orders that is over four budgets is still cut, and its later orders are judged after the earlier ones' erasures. A fence has no budget. One that covered several lists took about a second to apply.
+4. A fence has no budget. One that covered several lists took about a second to apply.
 5. A list that is sent again after a 503 begins at its first order, and its repeats are as much work as before.

@@ -216,8 +216,16 @@ impl EntryBuilder<'_> {
             };
             match self.unwritten_request(&batch, order.pseudonym).or(written) {
                 Some(earlier) => {
-                    if order.approves.is_none() && !(earlier.asked && self.is_repeat(order)) {
-                        named_again.push((order, !earlier.asked));
+                    let is_own = basis.earlier_steps.has(earlier.position);
+                    if order.approves.is_none()
+                        && !(earlier.asked && (is_own || self.is_repeat(order)))
+                    {
+                        // A draft that its own list has left, and that was cancelled since, stays so.
+                        named_again.push((
+                            order,
+                            !earlier.asked,
+                            is_own.then_some(earlier.position),
+                        ));
                     }
                     batch.ask_by_name(earlier);
                     if self.has_alias(&batch, order, false) {
@@ -293,11 +301,11 @@ impl EntryBuilder<'_> {
             let name = order.requester;
             self.question_carriers(Author { site, name }, order.pseudonym, &person);
         }
-        for &(order, is_first_time) in &named_again {
+        for &(order, is_first_time, until) in &named_again {
             let name = order.requester;
-            self.reopen_drafts_of(Author { site, name }, order.pseudonym, is_first_time);
+            self.reopen_drafts_of(Author { site, name }, order.pseudonym, is_first_time, until);
         }
-        self.note_cases(orders, &named_again);
+        self.note_cases(orders, named_again.iter().map(|it| it.0));
         let case = orders.iter().map(|it| it.occasion.case).all_equal_value();
         if let Some(case) = case.ok().flatten().filter(|_| !erased.is_empty()) {
             self.events.push(Event::Case(position, case));
@@ -365,14 +373,18 @@ impl EntryBuilder<'_> {
             None => identities.reach(order.pseudonym),
         };
         // The request of an earlier step follows nothing that was said after it, and no request goes on from another's.
+        let was_said = |ends| {
+            let pair = basis.links.pair(ends);
+            pair.has_full_link() && pair.is_followed_at(position)
+                || pair.standing().any(|it| it.position.precedes(position))
+                    && pair.evidence().all(|it| it.position.precedes(position))
+        };
         let may_follow = |[from, to]: [Pseudonym; 2]| {
-            let (ends, was_said) = (ends(from, to), |it: PatientLink| {
-                it.position.precedes(position)
-            });
+            let ends = ends(from, to);
             (self.request_for(batch, from)).is_none_or(|cause| cause.position == position)
                 && match ends.map(|end| reached.word_for(ends, end)) {
-                    [None, None] => basis.links.pair(ends).standing().any(was_said),
-                    words => words.into_iter().flatten().all(was_said),
+                    [None, None] => was_said(ends),
+                    words => words.into_iter().flatten().all(|it| was_said(it.ends)),
                 }
         };
         let ways = reached.ways_from(order.pseudonym, |way @ [_, to]| {
@@ -392,8 +404,11 @@ impl EntryBuilder<'_> {
         position: Position,
     ) -> BTreeSet<Pseudonym> {
         let (reached, mut ways) = self.ways_of(batch, basis, order, position);
-        let is_taken =
-            |id| (self.request_for(batch, id)).is_some_and(|it| basis.has_made(it.position));
+        // An earlier step's request is not joined to those that have come since.
+        let is_taken = |id| match position == basis.position {
+            true => batch.latest.contains_key(&id),
+            false => self.request_for(batch, id).is_some(),
+        };
         ways.retain(|ends| !ends.iter().copied().all(is_taken));
         if ways.is_empty() {
             return BTreeSet::new();

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use tamsin_protocol::{
-    Author, ErasureOrder, LinkState, ListMark, Occasion, PairRemark, PatientLink, Pseudonym,
-    Relation, Remark, Reply, encoded_bytes,
+    Author, ErasureOrder, LinkState, ListMark, Occasion, PairRemark, PatientLink, Position,
+    Pseudonym, Relation, Remark, Reply, encoded_bytes,
 };
 use tamsin_state::{Rivals, ends};
 
@@ -206,10 +206,10 @@ impl EntryBuilder<'_> {
 
     /// Notes the case of each request for a number that has left a chart, whose draft an officer may cancel. A chart may
     /// also come later, so the same goes for a few orders that are `named_again`. The first case is kept anyway.
-    pub(super) fn note_cases(
+    pub(super) fn note_cases<'o>(
         &mut self,
-        orders: &[ErasureOrder],
-        named_again: &[(&ErasureOrder, bool)],
+        orders: &'o [ErasureOrder],
+        named_again: impl ExactSizeIterator<Item = &'o ErasureOrder>,
     ) {
         let has_left_a_chart = |order: &&ErasureOrder| {
             let number = order.pseudonym;
@@ -220,11 +220,9 @@ impl EntryBuilder<'_> {
         let with_case =
             |order: &&ErasureOrder| order.occasion.case.is_some() && !order.pseudonym.is_stay();
         let beside_charts = orders.iter().filter(|_| self.links.may_have_numbers());
-        let again = named_again
-            .iter()
-            .filter(|_| named_again.len() <= NAMED_AGAIN_MAX);
+        let are_few = named_again.len() <= NAMED_AGAIN_MAX;
         let due = (beside_charts.filter(with_case).filter(has_left_a_chart))
-            .chain(again.map(|it| it.0).filter(with_case));
+            .chain(named_again.filter(|_| are_few).filter(with_case));
         let remark = |order: &ErasureOrder| {
             let (number, case) = (order.pseudonym, order.occasion.case?);
             let (ends, remark) = ([number; 2], Remark::Asked { case });
@@ -237,12 +235,13 @@ impl EntryBuilder<'_> {
 
     /// Somebody makes a new request for a number that is erased already, perhaps at another patient's request. A chart
     /// whose draft was cancelled is not that patient's, but may well be this one's, so its draft opens
-    /// again. A chart that has lost the number is asked about only the first time.
+    /// again. A chart that has lost the number is asked about only the first time. No cancellation after `until` is undone.
     pub(super) fn reopen_drafts_of(
         &mut self,
         author: Author,
         number: Pseudonym,
         is_first_time: bool,
+        until: Option<Position>,
     ) {
         // The approval has marked the number as asked for, so only a second remark can show this request.
         if let Some(ends) = self.state.late_copy_of(&self.links, number) {
@@ -258,6 +257,7 @@ impl EntryBuilder<'_> {
         let linked = self.cancelled_links_of(number);
         let cancelled = carried.filter(is_cancelled).chain(linked);
         let cancelled = cancelled.filter(|word| !self.is_erased(word.other_end(number).pseudonym));
+        let cancelled = cancelled.filter(|word| until.is_none_or(|it| word.position.precedes(it)));
         let cancelled = cancelled.unique_by(|word| word.ends).collect_vec();
         let mut words = Vec::new();
         for word in cancelled {

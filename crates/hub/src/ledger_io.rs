@@ -422,6 +422,28 @@ mod tests {
         }
     }
 
+    #[tokio::test]
+    async fn a_leader_keeps_its_heartbeat_and_grants_leases_while_its_entry_is_being_applied() {
+        let (ledger, (inputs, mut inbox)) = (Arc::new(RolledBack::default()), mpsc::channel(8));
+        ledger.tries.store(2, Ordering::SeqCst);
+        let (tell, has_applied) = tokio::sync::oneshot::channel();
+        let effort = Arc::new(crate::pulse::Effort::of_this_thread());
+        let (time_ms, events) = (0, vec![Event::Resume]);
+        let (entry, foreseeing) = (
+            Write::Append(2, Entry { time_ms, events }),
+            Some(Foreseeing {
+                has_applied,
+                effort,
+            }),
+        );
+        let writing = tokio::spawn(write(ledger, entry, foreseeing, Before::default(), inputs));
+        assert!(matches!(inbox.recv().await, Some(Input::Touching)));
+        assert!(matches!(inbox.recv().await, Some(Input::Touched)));
+        assert!(!writing.is_finished());
+        tell.send(()).unwrap();
+        assert!(matches!(writing.await.unwrap(), Ok(Input::Written)));
+    }
+
     /// They make a large entry even after it is packed.
     fn incompressible_patients() -> Vec<Pseudonym> {
         let hash = |number: usize| Digest::of("test", &[&number.to_le_bytes()]);

@@ -21,6 +21,8 @@ const PAUSE_MAX: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub(crate) struct LoadGate {
     lock: Arc<RwLock<()>>,
+    /// The hub keeps one extract for each site, so challenges are answered one at a time.
+    turn: Mutex<()>,
     /// Kept between two challenges, under the nonce of the first.
     pause: Mutex<Option<(Digest, OwnedRwLockWriteGuard<()>)>>,
 }
@@ -39,6 +41,7 @@ impl Site {
         &self,
         Challenge { nonce, pause_loads }: Challenge,
     ) -> Result<Statement, Error> {
+        let _turn = self.loads.turn.lock().await;
         let mut pause = self.loads.pause.lock().await;
         let closed = match pause.take() {
             Some((_, closed)) if !pause_loads => closed,
@@ -66,10 +69,7 @@ impl Site {
         let (layout, learner) = (after.engine.layout)
             .zip(after.engine.learner)
             .ok_or_else(|| Error::unavailable("this site has not begun to train"))?;
-        // The later parts are of the same moment as the first, so only a pause keeps loads waiting for them.
-        let closed = pause_loads.then_some(closed);
-        let (extract, annex) = self.rest_of_extract(nonce, first_part).await?;
-        if let Some(closed) = closed {
+        if let Some(closed) = pause_loads.then_some(closed) {
             *pause = Some((nonce, closed));
             let gate = Arc::clone(&self.loads);
             tokio::spawn(async move {
@@ -80,6 +80,9 @@ impl Site {
                     .take_if(|(begun_by, _)| *begun_by == nonce);
             });
         }
+        // The later parts are of the same moment as the first, so no load need wait for them.
+        drop(pause);
+        let (extract, annex) = self.rest_of_extract(nonce, first_part).await?;
         Ok(Statement {
             extract,
             annex,

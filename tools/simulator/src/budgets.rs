@@ -19,23 +19,37 @@ pub(crate) fn of(scenario: &Scenario) -> Budget {
     }
 }
 
-/// Judges a write by what is in it, and not by the leader's own count. Each request is one unit of work at least.
-/// A step has one budget for long calls, one for those that hold up an erasure, and less for short ones.
+/// Judges a write by what is in it, and not by the leader's own count. Each patient that a call asks for, enrols or
+/// confirms is one unit of work at least, and each that is attested half of one.
+///
+/// A step has one budget for attestations and long calls, one for calls that hold up an erasure, and less for short ones.
+/// Lists are cut, but each of the first two may go to one load that is larger, and the last attestation may pass its budget.
 pub(crate) fn check(env: &mut Env, write: &Write) {
     let Write::Append(_, entry) = write else {
         return;
     };
-    let requests = entry.events.iter().flat_map(|event| match event {
-        Event::Erase {
-            requests,
-            restored: false,
-            ..
-        } => &requests[..],
-        _ => &[],
-    });
-    let count = requests.filter(|request| request.asked).count();
-    if count > 3 * of(&env.scenario).step {
-        (env.oracle.violation).get_or_insert(Violation::OverBudget(count));
+    let (mut requested, mut loads, mut attested) = (0, Vec::new(), Vec::new());
+    for event in &entry.events {
+        match event {
+            Event::Erase {
+                requests,
+                restored: false,
+                ..
+            } => requested += requests.iter().filter(|request| request.asked).count(),
+            Event::Enrol { pseudonyms, .. } | Event::Unenrol { pseudonyms, .. } => {
+                loads.push(pseudonyms.len())
+            }
+            Event::Confirm { seals, .. } => loads.push(seals.len()),
+            Event::Attest { attestation, .. } => attested.push(attestation.pseudonyms().count()),
+            _ => {}
+        }
+    }
+    loads.sort_unstable();
+    let called = requested + loads.iter().rev().skip(2).sum::<usize>();
+    let attested = attested.iter().rev().skip(1).sum::<usize>().div_ceil(2);
+    let step = of(&env.scenario).step;
+    if attested > step || attested + called > 3 * step {
+        (env.oracle.violation).get_or_insert(Violation::OverBudget(attested + called));
     }
 }
 

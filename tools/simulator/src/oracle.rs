@@ -46,7 +46,7 @@ pub enum Violation {
         "the erasure of {0:?} was acknowledged before it was durable in the ledger and at the site"
     )]
     NotDurable(Patients),
-    #[error("one step of the leader took {0} requests, which is over its budget")]
+    #[error("one step of the leader took {0} units of work, which is over its budget")]
     OverBudget(usize),
     #[error("a client was told of {0}, and only {1} disks have it")]
     TooFewCopies(String, usize),

@@ -133,7 +133,7 @@ impl Ledger {
         entry.erase(None, SITES[0], orders.split_at(count)).unwrap();
         let events = entry.events;
         self.write(events);
-        assert!(!self.0.erasures().has_unresolved());
+        self.resolve();
     }
 
     /// Returns false if the step is refused, or says nothing that the ledger takes.
@@ -214,13 +214,18 @@ impl Ledger {
         }
         ledger.write(SITES.map(|site| Event::Vouch { site }).into());
         ledger.write(vec![Event::Resume]);
-        while ledger.0.erasures().has_unresolved() {
-            let mut entry = ledger.entry();
+        ledger.resolve();
+        ledger
+    }
+
+    /// Follows the links of the erasures that lack a person, as the leader does with its next entries.
+    fn resolve(&mut self) {
+        while self.0.erasures().has_unresolved() {
+            let mut entry = self.entry();
             entry.resolve_persons(&mut Default::default());
             let events = entry.events;
-            ledger.write(events);
+            self.write(events);
         }
-        ledger
     }
 
     /// The erased identifiers that the erasure of `id` counts as its person.

@@ -384,6 +384,24 @@ fn a_repeat_elsewhere_opens_no_cancelled_draft_of_a_chart_that_came_after_the_re
     assert_eq!(ask(&mut script, 2, 3), [vec![], vec![20]]);
 }
 
+/// The list names a chart, and then the number that is linked to it. Another patient's chart has that too.
+#[test]
+fn a_later_step_of_a_list_follows_no_merge_and_undoes_no_decision_from_after_its_first() {
+    let mut script = with_charts(&[(10, 50, &[1]), (20, 90, &[1])]);
+    script.call(1, add(&[&[id(10), id(1)]]));
+    for relation in [Relation::Merged, Relation::Former] {
+        script.send_chart(assertion(10, 50, &[11], relation), false);
+    }
+    let mut orders = [10, 1].map(|it| ErasureOrder::from(id(it)));
+    InList::join(&mut orders);
+    script.call(1, Call::Erase(orders[..1].to_vec()));
+    script.cancel_draft_of(20);
+    script.send_chart(assertion(10, 50, &[11], Relation::Merged), false);
+    // The first reply was lost.
+    script.call(1, Call::Erase(orders.to_vec()));
+    assert_eq!(script.fates(), [[10], [11]]);
+}
+
 #[test]
 fn a_number_stays_contested_when_its_carriers_drafts_are_cancelled() {
     let mut script = with_charts(&MISTYPED);

@@ -195,6 +195,51 @@ fn a_list_that_would_wait_too_long_is_refused_at_once_and_no_hospital_can_fill_t
 }
 
 #[test]
+fn a_site_that_is_told_of_room_for_a_list_keeps_it_for_a_while_and_others_are_refused_at_once() {
+    let mut script = Script::founded(20);
+    let ask = |script: &mut Script, site| script.call(site, Call::Query(Query::RoomForList));
+    let refused = Vec::from_iter((1..=20).filter(|&site| ask(&mut script, site).is_some()));
+    assert_eq!(refused, [17, 18, 19, 20]);
+    assert_eq!(script.call(20, list(0)), Some(Reply::overloaded()));
+    assert!(matches!(script.call(1, list(0)), Some(Reply::Accepted(_))));
+    assert_eq!(
+        [19, 20].map(|site| ask(&mut script, site)),
+        [None, Some(Reply::overloaded())]
+    );
+    script.pass(4_000, &[]);
+    assert_eq!(ask(&mut script, 20), None);
+}
+
+#[test]
+fn a_call_that_runs_out_of_time_names_a_busy_leader_only_if_leases_kept_coming() {
+    use crate::list_receipts::{connected, submit};
+
+    for (has_leases, cause) in [(true, "too busy"), (false, "no quorum")] {
+        let mut script = Script::new();
+        let mut site = connected(&mut script, BYSTANDER);
+        site.rules.purged(script.now, Vec::new());
+        while site.step(&mut script) {}
+        submit(&mut site, &script, &patients(0..5));
+        // The call never leaves the leader's queue.
+        site.rules.take_outputs();
+        site.hangups = Some(0);
+        while site.outcomes.is_empty() {
+            script.now += 200;
+            site.rules.advance(script.now, &Empty);
+            while has_leases && site.step(&mut script) {}
+            let finished = site.rules.take_outputs().into_iter();
+            site.outcomes
+                .extend(finished.filter_map(|output| match output {
+                    tamsin_site_rules::Output::Finish(id, outcome) => Some((id, outcome)),
+                    _ => None,
+                }));
+        }
+        let outcome = format!("{:?}", site.outcomes);
+        assert!(outcome.contains(cause), "{outcome}");
+    }
+}
+
+#[test]
 fn a_list_or_a_question_that_its_site_has_given_up_is_dropped_and_nothing_else_is() {
     let mut script = Script::founded(2);
     let calls = [

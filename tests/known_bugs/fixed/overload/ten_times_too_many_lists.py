@@ -25,7 +25,7 @@ from heavy_use import (
     prepare,
 )
 
-BEST_S, FLOOD_S = 10, 30
+BEST_S, FLOOD_S = 6, 15
 # Each of the first lists has so many patients whom a hospital holds.
 HELD_EACH, LISTS_WITH_HELD = 100, 1000
 QUICK_S = 2
@@ -34,7 +34,6 @@ UNHELD = ",".join(f'"{id}"' for id in numbered("#-", LONGEST_LIST - HELD_EACH)).
 
 @dataclass
 class Sent:
-    site: str
     reply: Reply
     took_s: float
 
@@ -49,7 +48,7 @@ class Senders:
         held = "".join(f'"{id}",' for id in self.held[number * HELD_EACH :][:HELD_EACH])
         body = b'{"patient_ids":[%s%s]}' % (held.encode(), UNHELD.replace(b"#", b"%d" % number))
         began = now()
-        return Sent(site, self.c.call(site, f"/v1/erasure-lists{query}", body), now() - began)
+        return Sent(self.c.call(site, f"/v1/erasure-lists{query}", body), now() - began)
 
     def best_rate(self) -> float:
         """Lists a second."""
@@ -99,9 +98,8 @@ def check() -> str:
     sent = senders.flood(best / 2 if IS_CONTROL else 10 * best)
     accepted = [each for each in sent if each.reply.status == 202]
     say(f"{len(accepted)} of {len(sent)} were accepted after {now() - began:.0f} s")
-    for each in accepted:
-        path = f"/v1/erasure-lists/{each.reply.json()['id']}?wait=complete"
-        c.until("a list is complete", lambda: prepare(c, each.site, path)["state"] == "complete")  # noqa: B023
+    outage_s = probe.stop().longest_outage_s
+    c.until("all are complete", lambda: not prepare(c, "site-6", "/v1/network")["backlog"]["open"], every_s=0.2)
     share = len(accepted) / (now() - began) / best
     refused = [each for each in sent if each.reply.status != 202]
     waits_s = sorted(each.took_s for each in refused) or [0]
@@ -110,7 +108,7 @@ def check() -> str:
     figures = (
         f"at best {60 * best:.0f} lists a minute; of {len(sent)}, {len(accepted)} were completed, at {share:.0%} of that; "
         f"a refusal took {statistics.median(waits_s):.2f} s, or {slow_s:.2f} s at p90; "
-        f"single requests waited up to {probe.stop().longest_outage_s:.1f} s"
+        f"single requests waited up to {outage_s:.1f} s"
     )
     is_told = all(each.reply.status == 503 and "Retry-After" in each.reply.headers for each in refused)
     need(is_told and slow_s < QUICK_S and (share >= 0.8 or not refused), f"BUG: {figures}")

@@ -1,9 +1,7 @@
 """Anna's number is erased under a case. Bob's chart comes later with that number, and an officer cancels his draft.
-The first repeat of the request at another hospital, under the same case, opens the draft again.
+A repeat of the request at another hospital, under the same case, must not open the draft again (promise 92).
 
-It breaks promise 92 (any call can be repeated safely).
-The cause is that the ledger notes a case only if the number leaves a chart at that time (`note_cases` in crates/hub-rules/src/questions.rs).
-It would be right to keep the case with every request. With `control`, the request is repeated at its own hospital."""
+With `control`, the request is repeated at its own hospital."""
 
 import sys
 
