@@ -251,6 +251,20 @@ def test_a_rotten_frame_in_the_log_of_the_trail_hides_no_request(federation, she
     assert cases_in_trail(net.start(SITE)) == cases
 
 
+def test_rot_in_the_last_commit_of_the_trails_log_hides_no_request(federation) -> None:
+    """It looks like a torn write, so the line must come back from the trail's second copy."""
+    net = started(federation)
+    data = net.folder / SITE / "data"
+    with held_for_a_backup(data / "office"):
+        ask(net, "CASE-01")
+        ask(net, "CASE-02")
+        net.kill(SITE)
+    with open(data / f"{TRAIL}-wal", "r+b") as log:
+        log.seek(log.read().index(b"CASE-02"))
+        log.write(b"c")
+    assert cases_in_trail(net.start(SITE)) == {"CASE-01", "CASE-02"}
+
+
 def test_an_earlier_releases_backup_of_records_is_restored_beside_a_later_one(federation, shelf) -> None:
     net = started(federation)
     back_up_as_earlier_releases_did(net, shelf)
@@ -451,13 +465,27 @@ def test_the_standby_of_a_copied_folder_is_silent_until_a_hub_clears_it(
     assert standby_answers(net.start(SITE)) != is_erased
 
 
+def test_a_rollback_in_place_silences_a_standby_that_the_site_had_removed(with_standby) -> None:
+    net, patient = with_standby
+    model = (file := net.folder / SITE / "standby.json").read_bytes()
+    net.erase(SITE, [patient])
+    net.kill(HUB)
+    net.kill(SITE)
+    file.write_bytes(model)
+    for _ in ("first start", "restart"):
+        assert not standby_answers(net.start(SITE))
+        assert "copied or restored" in str(status(net))
+        net.kill(SITE)
+
+
 def test_an_erasure_removes_a_standby_whose_file_cannot_be_read_just_then(with_standby) -> None:
     net, patient = with_standby
     eventually(lambda: status(net).get("standby"))
     (file := net.folder / SITE / "standby.json").write_text("damaged")
+    assert (net.folder / SITE / "standby-stamp" / file.name).exists()
     eventually(lambda: "standby.json is damaged" in str(status(net)))
     net.erase(SITE, [patient])
-    assert not file.exists()
+    assert not list((net.folder / SITE).rglob(file.name))
 
 
 def test_an_erasure_elsewhere_that_changes_no_model_removes_the_standby(with_standby) -> None:

@@ -8,12 +8,12 @@ The entries below had none. Each still showed, and each script passed with its t
 | Every copy of a request is lost at once. | [A script](../../tests/known_bugs/ledger/request_is_gone_with_every_copy.py) |
 | A removed hospital has the only copy of a request. | [A script](../../tests/known_bugs/ledger/removed_hospital_takes_the_only_copy_of_a_request.py) |
 | It has the only copy of an erasure's times. | [A script](../../tests/known_bugs/ledger/removed_hospital_takes_the_only_copy_of_an_erasures_times.py) |
-| A hospital whose roster is unknown has lost its keys. | [A script](../../tests/known_bugs/ledger/hospital_without_keys_keeps_every_erasure_open.py) |
+| A hospital whose roster is unknown has lost its keys. | [A script](../../tests/known_bugs/fixed/hospital_without_keys_keeps_every_erasure_open.py) |
 | A rebooted site says `records_missing` after a recovery. | [A script](../../tests/known_bugs/ledger/rebooted_site_says_records_missing_after_a_recovery.py) |
 | An old value without a time passes for a correction. | [A script](../../tests/known_bugs/stays/undated_old_value_passes_for_a_correction.py) |
 | One stay lies under two patients, with other values. | [Since fixed](../bugs/moved_stay_with_new_values_outlives_its_erasure.md) |
 | A removed hospital's standby answers. | [A script](../../tests/known_bugs/model/standby_answers_until_its_site_hears_of_the_removal.py) |
-| A damaged `standby.json` leaves no standby. | [A script](../../tests/known_bugs/model/damaged_standby_refuses_predictions.py). A second copy would help, but promise 141 has the site report the damage and refuse loads, and every retirement of a standby would have to reach both copies. We have not built it. |
+| A damaged `standby.json` leaves no standby. | [A script, since fixed](../bugs/damaged_standby_refuses_predictions.md). A second copy would help, but promise 141 has the site report the damage and refuse loads, and every retirement of a standby would have to reach both copies. We have not built it. |
 | A link from a time of doubt becomes a draft. | `open_bugs` in `crates/protocol` |
 | A draft that is too large to judge sets a stranger aside. | The same |
 | A dishonest leader hides a fence from a site. | The same |

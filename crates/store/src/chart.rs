@@ -14,6 +14,8 @@ const LABEL_BIT: u64 = 1 << MEASUREMENT_COUNT;
 const MASK_BYTES: usize = (MEASUREMENT_COUNT + 1).div_ceil(8);
 /// The search for a lost checksum has room for no more.
 const OTHER_KEYS_MAX: usize = 32;
+/// With fewer stays, [`pack`] is not worth its time.
+const PACKED_STAYS_MIN: usize = 1_000;
 
 /// A patient's stays, by the keyed hash of their encounter id, which is also the order of training.
 #[derive(Default)]
@@ -103,7 +105,8 @@ impl Chart {
         });
         let dates = self.history.admitted.iter();
         let dates = dates.map(|(&stay, &day)| secret.admission(key_of(stay), day));
-        let mut hashes = Vec::from_iter(rows.chain(removed).chain(dates));
+        let mut hashes = Vec::with_capacity(self.rows() as usize + dates.len());
+        hashes.extend(rows.chain(removed).chain(dates));
         hashes.sort_by_key(|hash| (hash.stay, hash.hour));
         hashes
     }
@@ -118,17 +121,24 @@ impl Chart {
             .map(|(_, rows)| rows.as_slice())
     }
 
-    /// The rows for training and the [given up](History::given_up) ones, if there are any of those.
-    /// A chart that `is_withheld` has none for training.
+    /// Whether any of the rows are among those that a `history` has [given up](History::given_up).
+    pub(crate) fn has_rows_given_up_in(&self, history: &History) -> bool {
+        let mut hours = history.given_up.iter();
+        hours.any(|&(encounter, hour)| self.row(encounter, hour).is_some())
+    }
+
+    /// The rows for training, and those that are [given up](History::given_up) or [set aside](History::set_aside),
+    /// if there are any of those. A chart that `is_withheld` has none for training.
     pub(crate) fn split(&self, is_withheld: bool) -> Option<[Self; 2]> {
-        if self.history.given_up.is_empty() && !is_withheld {
+        if self.history.given_up.is_empty() && self.history.set_aside.is_empty() && !is_withheld {
             return None;
         }
         let mut parts = <[Self; 2]>::default();
         for (&encounter, rows) in &self.stays {
+            let is_apart = is_withheld || self.history.set_aside.contains(&encounter);
             for row in rows {
                 let is_given_up = self.history.given_up.contains(&(encounter, row.hour));
-                parts[usize::from(is_given_up || is_withheld)].merge(encounter, &[*row]);
+                parts[usize::from(is_given_up || is_apart)].merge(encounter, &[*row]);
             }
         }
         Some(parts)
@@ -161,6 +171,18 @@ impl Chart {
         bytes
     }
 
+    /// The stays that [`Self::decode`] would give, without the memory for their rows.
+    pub(crate) fn decode_keys(mut bytes: &[u8]) -> Option<Vec<u128>> {
+        let mut keys = Vec::new();
+        while !bytes.is_empty() {
+            keys.push(u128::from_le_bytes(take(&mut bytes)?));
+            for _ in 0..u32::from_le_bytes(take(&mut bytes)?) {
+                decode_row(&mut bytes)?;
+            }
+        }
+        Some(keys)
+    }
+
     /// The inverse of [`Self::encode`].
     pub fn decode(mut bytes: &[u8]) -> Option<Self> {
         let mut stays = BTreeMap::new();
@@ -173,10 +195,18 @@ impl Chart {
             }
             stays.insert(encounter, rows);
         }
+        pack(&mut stays);
         Some(Self {
             stays,
             ..Self::default()
         })
+    }
+}
+
+/// Nearly halves the memory of a long map that was filled in order, which leaves its nodes half empty.
+pub(crate) fn pack<V>(map: &mut BTreeMap<u128, V>) {
+    if map.len() >= PACKED_STAYS_MIN {
+        *map = std::mem::take(map).into_iter().collect();
     }
 }
 

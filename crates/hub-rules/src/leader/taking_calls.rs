@@ -287,7 +287,9 @@ impl LeaderState {
             self.left_out.hear_call(site, &call);
             entry.is_all_given_back = self.left_out.has_all_back(entry.state);
         }
+        let has_joined = entry.join_before(&mut self.quotas, session.incarnation, &call);
         let reply = match (&call, portion) {
+            _ if !has_joined => DeferredReply::Reply(id, crate::entry_builder::over_quota()),
             (Call::Erase(orders), Some(portion))
                 if entry.permit(&self.quotas, site, &call).is_ok() =>
             {
