@@ -8,6 +8,8 @@
 
 **The fix.** It takes both. Reading that code showed a second fault: a log that differed from the site's own was saved under a fixed name, and replaced any added log that an earlier restore had left under it. It now gets a free name.
 
+**A bug that the fix bred.** An outside test made one block of the mirror's added log unreadable, and every backup then failed. The site reads such a block as zeros, so the backup now does that for the added logs of both disks. [Its script](../../tests/known_bugs/fixed/bad_block_in_the_mirror_stops_every_backup.py) shows it.
+
 **The test.** `added_logs_of_both_disks_are_kept` in `crates/backup/src/live.rs`.
 
 **What it costs.** Nothing.

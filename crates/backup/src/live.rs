@@ -115,13 +115,18 @@ pub(crate) fn copy_trail(
     for name in files::names_in(&from)? {
         let path = format!("{OFFICE}/{name}");
         if path != KEPT_LOG && !layout::is_trail_database(&path) {
-            copy_unless_gone(node, staged, &path)?;
+            let copy = if is_added_log(&name) {
+                copy_readable
+            } else {
+                files::copy
+            };
+            copy_all_or_nothing(&from.join(&name), &to.join(&name), copy)?;
         }
     }
     if let Some(mirror) = mirror {
         for name in files::names_in(mirror)? {
-            if format!("{OFFICE}/{name}").starts_with(ADDED_LOG) {
-                copy_unless_gone(mirror, &to, &name)?;
+            if is_added_log(&name) {
+                copy_all_or_nothing(&mirror.join(&name), &to.join(&name), copy_readable)?;
             }
         }
     }
@@ -158,17 +163,35 @@ pub(crate) fn copy_each(node: &Path, staged: &Path, folder: &str) -> Result<()> 
 
 /// Copies a file or a folder of `node` to the same path in `staged`, either whole or not at all.
 pub(crate) fn copy_unless_gone(node: &Path, staged: &Path, path: &str) -> Result<()> {
-    let (from, to) = (node.join(path), staged.join(path));
+    copy_all_or_nothing(&node.join(path), &staged.join(path), files::copy)
+}
+
+fn is_added_log(name: &str) -> bool {
+    format!("{OFFICE}/{name}").starts_with(ADDED_LOG)
+}
+
+/// Copies a file with zeros for what cannot be read, which is how a site reads an added log.
+fn copy_readable(from: &Path, to: &Path) -> Result<()> {
+    files::make_folder(tamsin_files::folder_of(to))?;
+    files::create(to)?;
+    append(from, to, 0..fs::metadata(from).at(from)?.len()).map(drop)
+}
+
+fn copy_all_or_nothing(
+    from: &Path,
+    to: &Path,
+    copy_file: fn(&Path, &Path) -> Result<()>,
+) -> Result<()> {
     let copy = || {
-        if !fs::metadata(&from).at(&from)?.is_dir() {
-            return files::copy(&from, &to);
+        if !fs::metadata(from).at(from)?.is_dir() {
+            return copy_file(from, to);
         }
         // In this order, a log's heads are copied before its notes and its copies.
-        let mut inner = files::files_under(&from)?;
+        let mut inner = files::files_under(from)?;
         inner.sort_by_key(|file| !file.ends_with(LOG_FILES[0]));
-        (inner.iter()).try_for_each(|file| files::copy(&from.join(file), &to.join(file)))
+        (inner.iter()).try_for_each(|file| copy_file(&from.join(file), &to.join(file)))
     };
-    if_present(copy())?.map_or_else(|| files::remove(&to), Ok)
+    if_present(copy())?.map_or_else(|| files::remove(to), Ok)
 }
 
 #[cfg(test)]
