@@ -6,7 +6,8 @@
 
 **The cause.** The reply to a link brought the sender a receipt for every request and pair of each erased person that it touched. Unlike a list, a call of few links is never cut.
 
-**The fix.** The rule of [a returning holder](returning_holder_of_widely_linked_patients_stops_every_hospital.md) applies here too. The sender gets its own links, and a whole person only if a quorum may lack that person's request.
+**The fix.** The rule of [a returning holder](returning_holder_of_widely_linked_patients_stops_every_hospital.md) applies here too. The sender gets its own links, and a whole person only if a quorum may lack that person's request, or if the reply acknowledges it.
+At first we left out that last case. The simulator's seed 200000032 then had an emptied site acknowledge an erasure of which it had no receipt.
 
 **The test.** `late_links_bring_no_receipts_for_the_persons_whom_the_keepers_have` in `crates/hub-rules/tests/leader/budgets.rs`, and [the script](../../tests/known_bugs/fixed/overload/late_links_to_widely_linked_patients_stop_every_hospital.py).
 

@@ -9,6 +9,8 @@
 **The fix.** The leader sends receipts only for the newest erasures, which a quorum may not have saved. They go ahead of the roster in parts of about 11,000, and count against the welcomes' budget.
 It finds those erasures by subtracting the number of unsaved changes from the number of erasures. That errs towards too many, and needs no search.
 
+**A bug that the fix bred.** After a lost ledger every erasure is unsaved, and none needs a receipt. The first version read them all again for each part of the roster, so a site with 800,000 had not been welcomed after 90 s. Each is now read once, on several threads.
+
 **The test.** `a_holder_that_returns_gets_receipts_in_short_steps_and_only_for_what_the_keepers_lack` in `crates/hub-rules/tests/leader/budgets.rs`, and [the script](../../tests/known_bugs/fixed/overload/returning_holder_of_widely_linked_patients_stops_every_hospital.py).
 
 **What it costs.** A returning holder has no receipt for a request that a quorum has saved. That was so already whenever the keepers had every request.

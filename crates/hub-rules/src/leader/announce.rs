@@ -424,8 +424,8 @@ fn statuses(state: &State, pseudonyms: &[Pseudonym]) -> Vec<ErasureStatus> {
         .expect("invariant 3: a request is in the ledger before it is acknowledged")
 }
 
-/// What `site` should keep of the links that it has named, and what it is told of them. It keeps their erased persons
-/// only from the `first_unsaved` erasure on, since one person can take thousands of receipts.
+/// What `site` should keep of the links that it has named, and what it is told of them. One person can take thousands
+/// of receipts, so it keeps only the erasures that it is told of, and those from the `first_unsaved` on.
 fn conclude_linking(
     state: &State,
     site: SiteId,
@@ -464,7 +464,7 @@ fn conclude_linking(
                 && pair.retractions_in_doubt(link.list.hash) == 0
         });
     let linked = Linked {
-        erasures: statuses(state, &opened.into_iter().unique().collect_vec()),
+        erasures: statuses(state, &opened.iter().copied().unique().collect_vec()),
         waiting,
         doubtful,
         crowded: reply.crowded,
@@ -479,7 +479,7 @@ fn conclude_linking(
         let both = state.erasures().get(end).zip(since);
         both.is_some_and(|(erasure, since)| erasure.accepted >= since)
     };
-    let mut subjects = state.subjects_for(ends.filter(is_unsaved));
+    let mut subjects = state.subjects_for(ends.filter(is_unsaved).chain(opened));
     let pairs = reply
         .links
         .iter()
