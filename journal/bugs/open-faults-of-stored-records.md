@@ -1,12 +1,12 @@
 # Which faults of stored records are still open?
 
-None of these is fixed. The fixes for [a clock that went back](correction_is_dropped_after_a_clock_went_back.md) and for [a copy from before a write-off](copy_from_before_a_write_off_is_trained_on.md) each left a case open, and [both are now closed](../decisions/what-an-old-copy-cannot-prove.md).
+Only [a stay's purge on a full disk](full_disk_holds_up_the_purge_of_a_stay.md) has been fixed since this was written. The fixes for [a clock that went back](correction_is_dropped_after_a_clock_went_back.md) and for [a copy from before a write-off](copy_from_before_a_write_off_is_trained_on.md) each left a case open, and [both are now closed](../decisions/what-an-old-copy-cannot-prove.md).
 We read the four below again for lost data and wrong answers, and found none: two make an erasure or a start wait, and two raise an alarm that a write-off ends.
 
 | fault | errs towards | a way that may work | its test |
 |---|---|---|---|
 | Without a mirror, one unreadable block keeps a site from starting, and holds up its purges until an operator acts. | waiting | None can work. The block may have an erased patient or another's only copy, and nothing else says which. Wiping it is wrong in one case, and serving or attesting in the other. | `an_unreadable_block_keeps_no_site_from_starting`, expected to fail |
-| A stay's purge waits if the disk has no room to write the patient's other stays again. | waiting | A reserve of room for the largest frame. Loads already leave 16 MiB, so only another program can fill the disk so. | `a_full_disk_holds_up_no_purge_of_a_stay`, expected to fail |
+| A stay's purge waits if the disk has no room to write the patient's other stays again. | waiting | A reserve of room for the largest frame. Loads already leave 16 MiB, so only another program can fill the disk so. | `a_full_disk_holds_up_no_purge_of_a_stay`, which now passes |
 | `records_missing` outlasts a full resend if a long stay has gained many late rows. | a false alarm | A longer checksum, in a few padded sizes. | `a_long_stay_is_recognised_although_late_rows_have_filled_all_gaps`, expected to fail |
 | A site that lacks nothing says `records_missing` after both it and the hubs were restored. | a false alarm | Hubs give back a patient's earlier seals. | the expected failure in `tests/test_restored_copies.py` |
 

@@ -40,6 +40,7 @@ mod keys;
 mod likeness;
 mod notes;
 mod open;
+mod reserve;
 mod rivals;
 pub mod salvage;
 mod scrub;

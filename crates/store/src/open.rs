@@ -140,6 +140,7 @@ impl Store {
             scan.ensure_all_read(&folders)?;
         }
         let index = scan.index(&folders);
+        scan.writer.reserve.top_up(&folders);
         let first_sequence = scan.last_sequence + 1;
         Ok(Self {
             folders,
@@ -240,6 +241,7 @@ impl Scan {
                 if kept.iter().any(|kept| kept.entry.extent == extent) {
                     let segment = self.writer.segments.entry(extent.segment).or_default();
                     segment.live_bytes += u64::from(extent.length);
+                    self.writer.reserve.note_frame(extent.length.into());
                     continue;
                 }
                 let files = folders.files(extent.segment).enumerate();

@@ -167,20 +167,27 @@ impl Store {
     }
 
     /// Makes the frames of patients who are not suppressed durable, and calls `commit` to put them
-    /// in the index or discard them. No purge runs in between, so none can miss them.
+    /// in the index or discard them. No purge runs in between, so none can miss them. Frames that
+    /// `remove_stays` may use the reserve of a full disk.
     pub fn append<T>(
         &self,
         mut frames: Vec<Frame>,
+        remove_stays: bool,
         commit: impl FnOnce(Vec<(Pseudonym, Entry)>) -> T,
     ) -> Result<T, Error> {
         let mut writer = self.writer.lock();
         let index = self.index.read();
         frames.retain(|frame| !index.suppressed.contains(&frame.pseudonym));
         drop(index);
-        let extents = writer.append(&self.folders, &frames).inspect_err(|_| {
+        let extents = match remove_stays {
+            true => writer.append_or_use_reserve(&self.folders, &frames),
+            false => writer.append(&self.folders, &frames),
+        };
+        let extents = extents.inspect_err(|_| {
             self.writer_has_work.store(true, Ordering::SeqCst);
             self.has_leftovers.store(true, Ordering::SeqCst);
         })?;
+        writer.reserve.top_up(&self.folders);
         let entry = |(frame, extent): (&Frame, Extent)| {
             (
                 frame.pseudonym,
@@ -244,6 +251,7 @@ impl Store {
     pub fn upkeep(&self) -> Result<(), Error> {
         self.purge(Vec::new())?;
         let mut writer = self.writer.lock();
+        writer.reserve.top_up(&self.folders);
         self.writer_has_work.store(true, Ordering::SeqCst);
         if let Some(segment) = self.segment_to_rewrite(&writer) {
             let inside = |(&pseudonym, entry): (&Pseudonym, &Entry)| {

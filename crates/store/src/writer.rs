@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 
 use crate::folders::{Extent, Folders, SegmentId};
 use crate::frame::Frame;
+use crate::reserve::Reserve;
 use crate::{Error, salvage};
 
 /// A segment takes no more frames once it is this long. Compacting one holds up purges.
@@ -37,6 +38,7 @@ pub(crate) struct Writer {
     to_truncate: BTreeMap<PathBuf, u64>,
     /// Deferred: segments to remove.
     to_remove: BTreeSet<SegmentId>,
+    pub reserve: Reserve,
 }
 
 impl Writer {
@@ -50,6 +52,16 @@ impl Writer {
             .active
             .take()
             .unwrap_or_else(|| SegmentId::new(folders.disk.unique_number()));
+        self.append_to(id, folders, frames)
+    }
+
+    /// The same in a segment that is new, or that this process has made.
+    pub fn append_to(
+        &mut self,
+        id: SegmentId,
+        folders: &Folders,
+        frames: &[Frame],
+    ) -> Result<Vec<Extent>, Error> {
         let segment = self.segments.entry(id).or_default();
         let start = segment.length_bytes;
         let mut bytes = Vec::new();
@@ -62,6 +74,7 @@ impl Writer {
                 length: frame.length_bytes() as u32,
             });
             frame.write(&folders.secret, &mut bytes);
+            self.reserve.note_frame(frame.length_bytes() as u64);
         }
         if start + bytes.len() as u64 > u64::from(u32::MAX) {
             if start == 0 {
@@ -98,6 +111,38 @@ impl Writer {
         segment.length_bytes += bytes.len() as u64;
         segment.live_bytes += bytes.len() as u64;
         self.active = (segment.length_bytes < SEGMENT_BYTES).then_some(id);
+        Ok(extents)
+    }
+
+    /// As [`Self::append`], but into the reserve if the disk is full.
+    pub fn append_or_use_reserve(
+        &mut self,
+        folders: &Folders,
+        frames: &[Frame],
+    ) -> Result<Vec<Extent>, Error> {
+        let full = match self.append(folders, frames) {
+            Err(error) if error.is_disk_full() => error,
+            outcome => return outcome,
+        };
+        self.clear_leftovers(folders)?;
+        let bytes = frames.iter().map(|frame| frame.length_bytes() as u64).sum();
+        let Some(length_max) = self.reserve.bytes().checked_sub(bytes) else {
+            return Err(full);
+        };
+        let has_room =
+            |id: &_| (self.segments.get(id)).is_some_and(|it| it.length_bytes <= length_max);
+        let id = match self.reserve.segment.filter(has_room) {
+            Some(id) => id,
+            None => {
+                let id = SegmentId::new(folders.disk.unique_number());
+                (self.reserve.give_to(id, folders)).inspect_err(|_| self.remove(id))?;
+                id
+            }
+        };
+        self.reserve.segment.take_if(|used| *used == id);
+        let extents = self.append_to(id, folders, frames)?;
+        self.seal(id);
+        self.reserve.segment = Some(id);
         Ok(extents)
     }
 

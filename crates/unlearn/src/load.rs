@@ -318,7 +318,7 @@ pub enum LoadMode {
     /// set against what was confirmed.
     Compare,
     /// The patients bring no stays, and lose their erased ones as in any load. An erasure waits for
-    /// this, so it may use a full disk's slack, and does not wait for training.
+    /// this, so it may use a full disk's slack and reserve, and does not wait for training.
     RemoveErasedStays,
     /// The patients bring no stays. The hospital knows their ids, so they are no longer unexplained.
     Explain,
@@ -685,10 +685,11 @@ fn write(
             .map(|merged| (merged.frame.pseudonym, &merged.before))
             .collect();
         let frames = Vec::from_iter(changed().map(|merged| merged.frame.clone()));
-        if mode != LoadMode::RemoveErasedStays {
+        let remove_stays = mode == LoadMode::RemoveErasedStays;
+        if !remove_stays {
             resources.store.ensure_room_for(&frames)?;
         }
-        resources.store.append(frames, |entries| {
+        resources.store.append(frames, remove_stays, |entries| {
             let with_change = |(pseudonym, entry)| {
                 (
                     entry,

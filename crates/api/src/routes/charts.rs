@@ -76,7 +76,7 @@ pub async fn assert_charts(
         .site
         .assert_charts(who, is_limited(&caller), &assertions)
         .await?;
-    returned_stays::after_links(&app, &pseudonyms).await?;
+    returned_stays::after_links(&app, &pseudonyms).await;
 
     let waiting = [&linked.waiting[..], &linked.doubtful].concat();
     if !waiting.is_empty() {

@@ -78,7 +78,7 @@ pub async fn link(
         ids: &ids,
     };
     let reply = make(&app, sender, &persons, options).await?;
-    returned_stays::after_links(&app, &pseudonyms(&persons)).await?;
+    returned_stays::after_links(&app, &pseudonyms(&persons)).await;
     Ok(Json(reply).into_response())
 }
 

@@ -118,7 +118,13 @@ pub async fn after_load(app: &App, latecomers: &[Pseudonym], returned: &[Returne
 }
 
 /// Call this once the ledger has links or charts with these `ids`.
-pub async fn after_links(app: &App, ids: &[Pseudonym]) -> Result<()> {
+///
+/// A failure is left to [`watch`], since a full disk must refuse no link.
+pub async fn after_links(app: &App, ids: &[Pseudonym]) {
+    _ = look_around(app, ids).await;
+}
+
+async fn look_around(app: &App, ids: &[Pseudonym]) -> Result<()> {
     match app.office.latecomer_count() {
         0 => Ok(()),
         count if count <= ids.len() => look_at_all(app).await,

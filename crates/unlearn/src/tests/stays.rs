@@ -68,21 +68,37 @@ fn an_erased_stay_leaves_the_model_of_a_twin_and_is_never_stored_again() {
     });
 }
 
-/// A known issue: see `journal/bugs/open-faults-of-stored-records.md`.
+/// The name of the room that is set aside for the purges of stays.
+const RESERVE: &str = "/data/records-reserve";
+
 #[test]
-#[should_panic(expected = "the stay is purged with Some(0) bytes free")]
 fn a_full_disk_holds_up_no_purge_of_a_stay() {
-    for free_bytes in [None, Some(0)] {
-        let mut site = holding_the_stay(&Setup::subtracted(1, 1));
-        site.disk.set_free_bytes(free_bytes);
-        site.erase([STAY]);
-        site.remove_stays();
-        site.run_all_but_replays();
-        let is_purged = !on_disk(&site.disk).contains(&STAY);
-        assert!(
-            is_purged,
-            "the stay is purged with {free_bytes:?} bytes free"
-        );
+    let setup = Setup::subtracted(1, 1);
+    for (setup, restarts) in [
+        (setup.clone(), false),
+        (setup.clone(), true),
+        (setup.mirrored(), false),
+    ] {
+        let stays = [0, 1, 2, 3].map(|person| FURTHER_STAY + person);
+        let mut site = Stepped::holding(&setup, (0..12).chain(stays));
+        // The second half needs room that was set aside again.
+        for (some, newcomer) in std::iter::zip(stays.chunks(2), [12, 13]) {
+            site.disk.crowd();
+            if restarts {
+                site.restart(None);
+            }
+            for &stay in some {
+                site.erase([stay]);
+                site.run_until(|site| site.purged.contains(&stay));
+                assert!(!on_disk(&site.disk).contains(&stay));
+            }
+            site.disk.set_free_bytes(None);
+            site.load([newcomer], 0);
+            site.settle();
+        }
+        site.restart(Some(site.disk.after_power_loss(1)));
+        site.settle();
+        assert_eq!(site.contribution, Some(setup.twin_of(0..14).contribution));
     }
 }
 
@@ -136,6 +152,7 @@ fn the_other_stays_outlast_a_kill_or_a_power_cut_at_each_file_call() {
 fn a_disk_without_a_free_byte_holds_up_neither_the_fence_nor_other_erasures() {
     both_ways(2, 3, |setup| {
         let mut site = holding_the_stay(&setup);
+        site.disk.remove(RESERVE.as_ref()).unwrap();
         site.disk.crowd();
         site.erase([STAY, 5]);
         site.contribution = None;
