@@ -29,8 +29,8 @@ enum Place {
     Segment,
     Checkpoint,
     Label,
-    /// The mark of a folder's owner, of a waiting erasure or of an operator's consent, or the byte with
-    /// which a failing disk is tested.
+    /// The mark of a folder's owner, of a waiting erasure or of an operator's consent, the byte with
+    /// which a failing disk is tested, or the empty file that keeps room for purges.
     Mark,
     Bookkeeping,
     /// The file system's own folder, which only root may list.
@@ -65,7 +65,7 @@ fn place(is_mirror: bool, path: &str) -> Place {
         ["records" | "office"] => Place::Folder,
         ["lost+found"] => Place::LostAndFound,
         [name] | ["office", name] if is_owner(name) => Place::Mark,
-        [_, "probe"] | ["records", "give-up-unreadable"] => Place::Mark,
+        [_, "probe"] | ["records-reserve"] | ["records", "give-up-unreadable"] => Place::Mark,
         ["records", _] => Place::Segment,
         ["office", name] if is_trail(name) => Place::Bookkeeping,
         ["office", name] if is_membership(name) => Place::Bookkeeping,
