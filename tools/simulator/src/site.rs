@@ -410,6 +410,7 @@ impl SiteProcess {
         env.note(format_args!("{:?} answers: {outcome:?}", self.process.node));
         match (self.waiting.remove(&id), outcome) {
             (_, Outcome::Enrolled(enrolled)) => {
+                env.oracle.hubs_go_on();
                 let patients = enrolled.iter().map(|(pseudonym, _)| *pseudonym).collect();
                 let verdict = env.oracle.guarded.allow_load(site_id(self.index), patients);
                 env.oracle.violation = env.oracle.violation.take().or(verdict.err());
@@ -511,7 +512,8 @@ impl SiteProcess {
             Output::RememberCheckedTrail(_) | Output::ReadTrail { .. } => {
                 unreachable!("simulated sites have no audit trail")
             }
-            Output::Recall => self
+            Output::SaveRoster(patients) => disk.recovery_log.memory.roster.extend(patients.iter()),
+            Output::Recall(_) => self
                 .greeted_by
                 .iter()
                 .for_each(|&link| self.soon(env, brief_work_ms, Input::Recalled(link))),

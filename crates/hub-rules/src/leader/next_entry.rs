@@ -102,6 +102,7 @@ impl LeaderState {
                 .roster_to_copy()
                 .map(|site| Event::CopyRoster { site });
             entry.events.extend(copying);
+            entry.events.extend(self.write_off(state));
             entry.events.extend(self.quotas.take_notes(now));
             if state.erasures().has_unjudged() {
                 entry.events.push(Event::Judge(STEP_ERASURES));
@@ -111,6 +112,7 @@ impl LeaderState {
             } else if !state.holds_fences() {
                 entry.events.extend(self.leases.fence(state, now));
             }
+            entry.events.extend(self.leave_old_hubs(state, now));
             let kept_size = self.keeping.kept_size_for_lease(state);
             entry
                 .events
@@ -231,10 +233,12 @@ impl LeaderState {
             .collect();
         // Every reply waits for the keepers, so they go first.
         due.sort_by_key(|(site, _)| (welcomes.repaid_at(**site), !state.keepers().contains(site)));
+        let first_unsaved = self.keeping.first_unsaved(state);
         let (mut listed, mut has_queue) = (0, false);
         for (&site, session) in due {
             if listed < WELCOME_PATIENTS_MAX {
-                let patients = session.roster.cost(state);
+                let patients = session.roster.cost(state)
+                    + session.receipts.cost(state, first_unsaved, self.budget);
                 listed += patients;
                 welcomes.charge(now, site, patients);
                 // No grant can overtake the welcome, which may be long on its way.
@@ -326,21 +330,8 @@ impl LeaderState {
             let Some(asked_at) = session.asked_at.take() else {
                 continue;
             };
-            let has_joined = state.incarnations().contains(&session.incarnation);
-            if state.belongs(site)
-                && (has_joined
-                    || entry.add(
-                        &mut self.quotas,
-                        site,
-                        Event::Join(session.incarnation),
-                        Purpose::Upkeep,
-                    ))
-            {
+            if state.belongs(site) && entry.join(&mut self.quotas, session.incarnation) {
                 expired.remove(&session.incarnation);
-                if !has_joined {
-                    let start = Event::Starts(vec![state.next_start(site)]);
-                    entry.events.push(start);
-                }
                 self.deferred.push((
                     session.link,
                     DeferredReply::Grant(session.incarnation, asked_at),

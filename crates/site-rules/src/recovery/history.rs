@@ -6,10 +6,11 @@ use std::sync::Arc;
 use tamsin_protocol::{
     Endorsement, Pseudonym, Receipt, RosterStatus, SignedHead, Start, Subject, Welcome,
 };
+use tamsin_tables::Set;
 use tamsin_transparency::{Hash, Head, verify_consistency};
 
 use crate::core::Core;
-use crate::interface::{Trouble, Verdict};
+use crate::interface::{Output, Trouble, Verdict};
 use crate::memory::Note;
 
 /// The ledger as one session shows it.
@@ -47,7 +48,8 @@ fn may_have_lost_records(core: &Core, welcome: &Welcome, knew_of_removal: bool) 
     let own = core.memory.head.map(|signed| signed.head.epoch);
     let endorsed = welcome.endorsement.as_ref().map(|(it, _)| it.head.epoch);
     let is_later_epoch = own.max(endorsed).unwrap_or(0) < welcome.head.head.epoch;
-    let is_awaited = !welcome.vouched && !welcome.unheard && is_later_epoch;
+    let has_yet_to_vouch = !welcome.vouched && !welcome.unheard && is_later_epoch;
+    let is_awaited = has_yet_to_vouch || welcome.lacks_seals;
     match own {
         // Any records are those of a mirror, and nothing shows that it is current.
         None => is_awaited,
@@ -57,11 +59,13 @@ fn may_have_lost_records(core: &Core, welcome: &Welcome, knew_of_removal: bool) 
 }
 
 impl History {
-    /// Checks a welcome, and saves what it tells. The site has records of the `stored` patients.
+    /// Checks a welcome, and saves what it tells. The site has records of the `stored` patients. It once
+    /// held the `forgotten` ones too, who are erased and whom the welcome's roster leaves out.
     pub(crate) fn open(
         core: &mut Core,
         welcome: &Welcome,
         stored: &BTreeSet<Pseudonym>,
+        mut forgotten: Set<Pseudonym>,
     ) -> Verdict<Self> {
         let own = core.memory.head.map(|signed| signed.head);
         let consistent = extends(own, welcome.head, &welcome.proof);
@@ -92,6 +96,11 @@ impl History {
         if has_unknown_loss {
             core.memory.recall(Note::UnknownLoss(true));
             notes.push(Note::UnknownLoss(true));
+        }
+        if !forgotten.is_empty() {
+            (core.never_stored().iter()).for_each(|id| forgotten.remove(id));
+            core.memory.roster.extend(forgotten.iter());
+            core.outputs.push(Output::SaveRoster(forgotten));
         }
         core.save(notes);
         Ok(history)
