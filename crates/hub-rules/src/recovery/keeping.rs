@@ -367,9 +367,11 @@ impl Keeping {
         })
     }
 
-    /// Whether a quorum has saved a copy of every request so far.
-    pub(crate) fn has_every_request(&self, state: &State) -> bool {
-        self.kept.reach.requests >= state.reach().requests
+    /// A quorum has saved the request of every erasure before this index. Amendments count as requests, so
+    /// it may have saved a few more.
+    pub(crate) fn first_unsaved(&self, state: &State) -> usize {
+        let unsaved = (state.reach().requests).saturating_sub(self.kept.reach.requests);
+        state.erasures().all().len().saturating_sub(unsaved)
     }
 
     /// How many changes a quorum has yet to save a copy of.
