@@ -219,6 +219,9 @@ impl Hub {
     /// Has a few patients fill a step, as a simulation needs. Call it before the first [`Hub::next_write`].
     pub fn work_within(&mut self, budget: Budget) {
         self.budget = budget;
+        if let Role::Leading(leader) = &mut self.role {
+            leader.budget = budget;
+        }
     }
 
     /// Takes the operators' choices. Call it before the first [`Hub::next_write`].

@@ -385,6 +385,9 @@ pub enum Event {
     /// Whether `site` has put off giving back some of what it had confirmed in lost entries. Meanwhile the ledger
     /// cannot tell it what its disk lacks. This is of the fourth vocabulary.
     SealsDue { site: SiteId, stands: bool },
+    /// The keepers are to get the era's accounts of these erasures ahead of their batches, if they are open. This is
+    /// of the fourth vocabulary.
+    RestateAhead(Vec<Pseudonym>),
 }
 
 /// The terms on which a federation starts.

@@ -254,6 +254,7 @@ impl State {
             Event::LongRequest(request) => self.persons.take_rows(log_index, request),
             Event::BeginEra => {}
             Event::Restate(batch) => self.restate_more(*batch),
+            Event::RestateAhead(erasures) => self.restate_ahead(erasures),
             Event::RowsWritten(rows) => self.persons.note_rows_written(log_index, rows),
             Event::RowsEnded(request) => self.persons.end_rows(log_index, *request),
             Event::ShowDrafts { site, links } => self.show_drafts(log_index, *site, links),

@@ -300,7 +300,8 @@ impl LeaderState {
                     "invariant 3: a request is in the ledger before it is acknowledged"
                 );
                 let reply = ToSite::Reply(id, Reply::Accepted(statuses));
-                return self.confirm(state, outputs, now, site, Report::Request, reply);
+                self.confirm(state, outputs, now, site, Report::Request, reply);
+                return self.confirmations.note_erasures(link, id, &pseudonyms);
             }
             DeferredReply::Linked(id, reply) => {
                 let report = match reply.withdraws {

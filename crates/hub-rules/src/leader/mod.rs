@@ -348,14 +348,18 @@ impl LeaderState {
         let Some(site) = self.site_at(link) else {
             return;
         };
-        let must_wait = self.sessions.get_mut(&site).is_none_or(|session| {
-            session
-                .questions
-                .must_wait(state, &self.keeping, call, &reply)
-        });
+        let named = self
+            .sessions
+            .get_mut(&site)
+            .map_or(Some(Vec::new()), |session| {
+                session
+                    .questions
+                    .must_wait(state, &self.keeping, call, &reply)
+            });
         let reply = ToSite::Reply(call, reply);
-        if must_wait {
+        if let Some(named) = named {
             self.confirm(state, outputs, now, site, Report::Progress, reply);
+            self.confirmations.note_erasures(link, call, &named);
         } else {
             outputs.push(Output::Send(link, reply));
         }

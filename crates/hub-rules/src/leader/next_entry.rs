@@ -170,6 +170,8 @@ impl LeaderState {
             entry
                 .events
                 .extend(self.keeping.take_era(state, self.budget.step));
+            let restating = self.confirmations.take_restating(state);
+            entry.events.extend(restating);
         }
         if must_begin_setting_aside(&entry, trusted) {
             entry.events.insert(0, Event::BeginSettingAside);

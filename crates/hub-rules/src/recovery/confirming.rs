@@ -1,11 +1,13 @@
 //! Holds each reply back until a quorum of the keepers has saved what it reports.
 
 use tamsin_protocol::{
-    Answer, CallId, ErasureStatus, LogIndex, Millis, Reach, Reply, SiteId, ToSite, time_for_list,
+    Answer, CallId, ErasureStatus, Event, LogIndex, Millis, Pseudonym, Reach, Reply, SiteId,
+    ToSite, time_for_list,
 };
 use tamsin_state::State;
 
 use super::keeping::{Keeping, Mark};
+use super::saved::NAMED_MAX;
 use crate::output::{LinkId, Output};
 
 /// How long a request waits for the other of two hospitals, which it can do without.
@@ -54,6 +56,20 @@ impl Report {
     }
 }
 
+/// How far the erasures of a reply have come with being [restated ahead](Event::RestateAhead) of their batches.
+#[derive(Default)]
+struct Restating {
+    /// Nothing unless it tells of no others, and they are few.
+    erasures: Vec<Pseudonym>,
+    /// Where the era began in which they were last restated.
+    era_began_at: Option<LogIndex>,
+    /// The entry that does that, until the reply rests on it.
+    due_at: Option<LogIndex>,
+}
+
+/// One entry restates about so many erasures ahead of their batches.
+const RESTATED_AHEAD_MAX: usize = 4_096;
+
 struct Held {
     link: LinkId,
     site: SiteId,
@@ -61,7 +77,8 @@ struct Held {
     message: ToSite,
     rests_on: Mark,
     /// See [`oldest_lone_request`].
-    oldest_request: LogIndex,
+    oldest_request: Option<LogIndex>,
+    restating: Restating,
     since: Millis,
     /// How far a quorum has come, and since when.
     progress: (Reach, Millis),
@@ -81,10 +98,16 @@ impl Held {
 
     /// How far a quorum has come, as far as this reply may count on that.
     fn kept(&self, state: &State, keeping: &Keeping) -> Mark {
-        match state.needs_no_later_batch(self.oldest_request) {
+        let is_restated = self.restating.era_began_at == Some(state.era_began_at())
+            && self.restating.due_at.is_none();
+        match is_restated || self.is_in_first_batch(state) {
             true => keeping.kept_of_newest,
             false => keeping.kept,
         }
+    }
+
+    fn is_in_first_batch(&self, state: &State) -> bool {
+        state.needs_no_later_batch(self.oldest_request.unwrap_or(0))
     }
 
     /// A long list has more time, for as long as the keepers go on saving its pages.
@@ -183,7 +206,8 @@ impl Confirmations {
             link,
             site,
             report,
-            oldest_request: oldest_lone_request(&message).unwrap_or(0),
+            oldest_request: oldest_lone_request(&message),
+            restating: Restating::default(),
             message,
             rests_on: report.rests_on(state),
             since: now,
@@ -196,10 +220,45 @@ impl Confirmations {
         Vec::new()
     }
 
+    /// The reply to `call`, which was just sent, has the statuses of these erasures.
+    pub(crate) fn note_erasures(&mut self, link: LinkId, call: CallId, erasures: &[Pseudonym]) {
+        if let Some(held) = self.held.last_mut()
+            && held.link == link
+            && matches!(held.message, ToSite::Reply(id, _) if id == call)
+            && held.oldest_request.is_some()
+            && erasures.len() <= NAMED_MAX
+        {
+            held.restating.erasures = erasures.to_vec();
+        }
+    }
+
+    /// The event for the next entry that spares some replies the wait for the era's remaining batches.
+    pub(crate) fn take_restating(&mut self, state: &State) -> Option<Event> {
+        state.restated_so_far()?;
+        let (mut erasures, era_began_at) = (Vec::new(), Some(state.era_began_at()));
+        for held in &mut self.held {
+            let is_due = !held.restating.erasures.is_empty()
+                && held.restating.era_began_at != era_began_at
+                && !held.is_in_first_batch(state);
+            if is_due && erasures.len() < RESTATED_AHEAD_MAX {
+                erasures.extend(&held.restating.erasures);
+                held.restating.era_began_at = era_began_at;
+                held.restating.due_at = Some(state.last_index() + 1);
+            }
+        }
+        (!erasures.is_empty()).then_some(Event::RestateAhead(erasures))
+    }
+
     /// Call this after pages were sealed. The copy of an erasure that is complete by then has none of its
     /// steps, since those follow with its completion. If that is left to a later stretch, a reply that
     /// rests on the copy must wait for the completion too.
     pub(crate) fn note_sealed(&mut self, state: &State, keeping: &mut Keeping) {
+        for held in &mut self.held {
+            let due_at = &mut held.restating.due_at;
+            if due_at.take_if(|at| *at <= state.last_index()).is_some() {
+                held.rests_on = held.report.rests_on(state);
+            }
+        }
         for sealed in keeping.take_cut_short() {
             let first_unsaved = sealed.start.max(keeping.kept.reach.requests);
             for Held { rests_on, .. } in &mut self.held {

@@ -8,7 +8,7 @@ use tamsin_state::State;
 use super::keeping::Keeping;
 
 /// A lookup of more erasures than this waits for the ledger's latest step, whichever it names.
-const NAMED_MAX: usize = 200;
+pub(super) const NAMED_MAX: usize = 200;
 /// A question that is refused is never answered, so the oldest are forgotten beyond this many.
 const QUESTIONS_MAX: usize = 1_024;
 
@@ -31,20 +31,21 @@ impl Questions {
         }
     }
 
-    /// Whether `reply` may tell of a step that no quorum has saved.
+    /// If `reply` may tell of a step that no quorum has saved, returns any erasures that its question has named.
     pub(crate) fn must_wait(
         &mut self,
         state: &State,
         keeping: &Keeping,
         call: CallId,
         reply: &Reply,
-    ) -> bool {
+    ) -> Option<Vec<Pseudonym>> {
         let is_saved = |&erasure: &Pseudonym| {
             let kept = keeping.kept;
             state.has_ended_within(erasure, kept.size, kept.reach)
         };
         let named = self.0.remove(&call);
-        tells_of_steps(reply) && !named.is_some_and(|named| named.iter().all(is_saved))
+        let are_saved = named.as_ref().is_some_and(|it| it.iter().all(is_saved));
+        (tells_of_steps(reply) && !are_saved).then(|| named.unwrap_or_default())
     }
 }
 

@@ -153,9 +153,14 @@ impl Federation {
     }
 
     fn change_leader(&mut self) {
+        self.change_leader_to(|_| ());
+    }
+
+    fn change_leader_to(&mut self, prepare: impl FnOnce(&mut Script)) {
         let now = self.script.now;
         self.script = self.script.successor();
         self.script.now = now;
+        prepare(&mut self.script);
         self.script.stalled.extend(HOLDERS);
         HOLDERS
             .iter()
@@ -426,10 +431,8 @@ fn a_keeper_saves_no_page_whose_ids_it_would_fill_in_wrongly() {
 fn a_new_leader_takes_requests_before_it_has_restated_all_that_is_open_but_tells_nothing_of_the_rest()
  {
     let mut federation = Federation::holding(100);
-    let (oldest, alone) = (
-        Federation::held_by(&federation.list, 1)[0],
-        Pseudonym([9; 16]),
-    );
+    let held = Federation::held_by(&federation.list, 1);
+    let (oldest, unasked, alone) = (held[0], held[1], Pseudonym([9; 16]));
     federation.take_step(0);
     // A holder that is away keeps these open.
     let open = patients(1_000..1_000 + tamsin_state::RESTATED_MAX + 10_000);
@@ -455,15 +458,6 @@ fn a_new_leader_takes_requests_before_it_has_restated_all_that_is_open_but_tells
     let [early, late, ..] = KEEPERS;
     script.call(early, Call::erase([alone]));
     script.call(late, Call::erase([oldest]));
-    let era_on = |keeper: &Keeper, id| {
-        let copies = keeper.disk.iter();
-        let receipts = copies.flat_map(|copies| RECEIPT_KEY.unseal(copies).unwrap());
-        let eras = receipts.filter_map(|receipt| match receipt.subject {
-            Subject::Account(it) if it.request.pseudonym == id => Some(it.era),
-            _ => None,
-        });
-        eras.max()
-    };
     let old_era = era_on(&keepers[0], oldest);
     // For each asker, how many keepers had the new era's account of each erasure when it was answered.
     let mut saved_at_replies = BTreeMap::new();
@@ -478,13 +472,68 @@ fn a_new_leader_takes_requests_before_it_has_restated_all_that_is_open_but_tells
         {
             let savers = |id| keepers.iter().filter(|it| era_on(it, id) > old_era).count();
             if matches!(reply, ToSite::Reply(_, Reply::Accepted(_))) {
-                saved_at_replies.insert(asker, [alone, oldest].map(savers));
+                saved_at_replies.insert(asker, [alone, oldest, unasked].map(savers));
             }
         }
         if saved_at_replies.contains_key(&late) {
             break;
         }
     }
-    assert!(matches!(saved_at_replies[&early], [4 | 5, 0..4]));
-    assert!(matches!(saved_at_replies[&late], [4 | 5, 4 | 5]));
+    assert!(matches!(saved_at_replies[&early], [4 | 5, _, 0..4]));
+    assert!(matches!(saved_at_replies[&late], [4 | 5, 4 | 5, _]));
+}
+
+#[test]
+fn a_new_leader_restates_an_old_erasure_as_soon_as_somebody_asks_about_it() {
+    let budget = tamsin_hub_rules::Budget {
+        step: 20,
+        short_call: 4,
+    };
+    let mut federation = Federation::holding(1_000);
+    let held = Federation::held_by(&federation.list, 1);
+    federation.take_step(0);
+    federation.script.hub.work_within(budget);
+    federation.settle();
+    federation.change_leader_to(|script| script.hub.work_within(budget));
+
+    let Federation {
+        script, keepers, ..
+    } = &mut federation;
+    (keepers.iter_mut()).for_each(|it| it.listen(script, usize::MAX));
+    let [repeater, reader, ..] = KEEPERS;
+    let old_era = era_on(&keepers[0], held[0]);
+    script.call(repeater, Call::erase([held[0]]));
+    let (pseudonyms, wait) = (vec![held[1]], None);
+    script.call(reader, Call::Query(Query::Erasures { pseudonyms, wait }));
+    let statuses = script.hub.state().status_list(SiteId(reader), &held[1..2]);
+    let answer = Reply::Answer(Answer::Erasures(statuses));
+    script.hub.answer(script.now, reader.into(), 0, answer);
+
+    let mut waiting = BTreeMap::from([(repeater, held[0]), (reader, held[1])]);
+    for turn in 0..100 {
+        script.pass(50, &SITES);
+        let is_reply = |(_, it): &mut _| matches!(it, ToSite::Reply(..));
+        for (asker, reply) in script.said.extract_if(.., is_reply) {
+            assert!(!matches!(reply, ToSite::Reply(_, Reply::Unkept)));
+            let id = waiting.remove(&asker).unwrap();
+            assert!(keepers.iter().filter(|it| era_on(it, id) > old_era).count() >= 4);
+        }
+        if waiting.is_empty() {
+            break;
+        }
+        keepers[turn % 5].listen(script, usize::MAX);
+        keepers[turn % 5].end_write(script, true);
+    }
+    assert!(waiting.is_empty() && script.hub.state().restated_so_far().is_some());
+}
+
+/// The latest era of which `keeper` has an account of this erasure on its disk.
+fn era_on(keeper: &Keeper, id: Pseudonym) -> Option<Era> {
+    let copies = keeper.disk.iter();
+    let receipts = copies.flat_map(|copies| RECEIPT_KEY.unseal(copies).unwrap());
+    let eras = receipts.filter_map(|receipt| match receipt.subject {
+        Subject::Account(it) if it.request.pseudonym == id => Some(it.era),
+        _ => None,
+    });
+    eras.max()
 }

@@ -1,11 +1,11 @@
 //! A new [era](super::eras) gives the keepers a new account of every open erasure, which *restates* it.
 //!
 //! There can be millions, and the keepers save the history in order. So they are restated in batches, the
-//! newest first, and a request that comes meanwhile has only one or two batches ahead of it. Nothing is reported
-//! of an erasure that the first batch lacks until the keepers have the last.
+//! newest first, and a request that comes meanwhile has only one or two batches ahead of it. An erasure that
+//! a client asks about is restated ahead of its batch. Nothing else is reported until the keepers have the last.
 
 use itertools::Itertools;
-use tamsin_protocol::{LogIndex, Reach, Vocabulary};
+use tamsin_protocol::{LogIndex, Pseudonym, Reach, Vocabulary};
 
 use crate::State;
 use crate::recovery::Restating;
@@ -39,6 +39,15 @@ impl State {
         if let Some(newest) = self.recovery.restating.next {
             self.recovery.restating.next = self.erasures.restate_before(newest + 1, batch);
             self.recovery.restating.end = self.reach();
+        }
+    }
+
+    /// See [`Event::RestateAhead`](tamsin_protocol::Event::RestateAhead).
+    pub(crate) fn restate_ahead(&mut self, erasures: &[Pseudonym]) {
+        for &erasure in erasures {
+            if !self.erasures.is_complete(erasure) {
+                self.erasures.note_change(erasure);
+            }
         }
     }
 
