@@ -70,8 +70,9 @@ impl EntryBuilder<'_> {
                 }
             }
         }
-        let erasures = accounts.iter().map(|it| it.request.pseudonym).dedup();
-        state.read_returned_ahead(erasures);
+        // The receipts of holders and of askers are bare, and nearly all add nothing to the keepers' copies.
+        let told = accounts.iter().filter(|it| !it.is_bare());
+        state.read_returned_ahead(told.map(|it| it.request.pseudonym).dedup());
         starts.retain(|_, start| state.lacks_start(*start));
         if !starts.is_empty() {
             self.events
@@ -120,12 +121,24 @@ impl EntryBuilder<'_> {
         let mut latest = Latest::new();
         for account in accounts {
             let known = latest.entry(account.request.pseudonym).or_insert(*account);
+            self.position = self.position.join(account.request.position);
             if account.rank() > known.rank() {
                 *known = *account;
             }
         }
-        let requests = accounts.iter().map(|each| (each.request, each.origin));
-        self.restore_requests(site, requests.collect())?;
+        // Each request comes back about five times, so those that the ledger has are sorted out side by side.
+        let erasures = self.state.erasures();
+        let requests = filter_map_in_parts(
+            accounts,
+            |&Account {
+                 request, origin, ..
+             }| {
+                let known = erasures.request_for(request.pseudonym);
+                let is_news = known.is_none_or(|known| request.asked && !known.asked);
+                is_news.then_some((request, origin))
+            },
+        );
+        self.restore_requests(site, requests)?;
         let (state, erasing) = (self.state, &self.erasing);
         let is_news = |account: &Account| {
             let pseudonym = account.request.pseudonym;

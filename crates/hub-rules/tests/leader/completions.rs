@@ -28,7 +28,9 @@ pub fn recovered(lost: &Script, receipts: Vec<Receipt>, holders: &[u16]) -> Scri
     let mut script = Script::started(2, &[], false);
     BOTH.into_iter()
         .for_each(|site| script.show(lost.memory(site)));
-    script.call(HOLDER, Call::RestoreRequests(receipts));
+    for some in receipts.chunks(CALL_PATIENTS_MAX) {
+        script.call(HOLDER, Call::RestoreRequests(some.to_vec()));
+    }
     for &holder in holders {
         script.restore(holder, PATIENT);
     }

@@ -80,6 +80,47 @@ fn a_holder_that_the_lost_purge_did_not_cover_gets_an_addendum() {
     assert_eq!(late, [SiteId(BYSTANDER)]);
 }
 
+/// The halt then assigns the first erasures before it ends.
+#[test]
+fn so_does_such_a_holder_among_more_erasures_than_one_step_assigns() {
+    let mut lost = all_but_retrained(Script::new());
+    let others = crate::list_receipts::patients(0..tamsin_state::STEP_ERASURES);
+    lost.call(HOLDER, Call::erase(others));
+    let script = recovered(&lost, lost.receipts(BYSTANDER), &BOTH);
+    let mut events = script.entries.iter().flat_map(|entry| &entry.events);
+    assert!(events.any(|event| matches!(event, Event::Assign(_))));
+    assert_eq!(reported(&script), reported(&lost));
+    let addenda = script.status(PATIENT).unwrap().addenda;
+    let late = Vec::from_iter(addenda.iter().map(|addendum| addendum.site));
+    assert_eq!(late, [SiteId(BYSTANDER)]);
+}
+
+/// The erasure was assigned before the halt began.
+#[test]
+fn so_does_one_that_turns_up_in_the_halt_of_a_backup_that_has_the_request() {
+    let lost = all_but_retrained(Script::new());
+    let accepted = lost.hub.state().erasures().get(PATIENT).unwrap().accepted;
+    for is_purge_first in [true, false] {
+        let mut script = Script::started(2, &lost.entries[..accepted as usize], false);
+        script.wall_ahead_ms = 1_000_000;
+        BOTH.iter().for_each(|&site| script.show(lost.memory(site)));
+        script.show(lost.memory(HOLDER));
+        for is_purge in [is_purge_first, !is_purge_first] {
+            let reply = match is_purge {
+                true => script.call(HOLDER, Call::RestoreRequests(lost.receipts(BYSTANDER))),
+                false => script.restore(BYSTANDER, PATIENT),
+            };
+            assert_eq!(reply, Some(Reply::Done));
+        }
+        BOTH.iter().for_each(|&site| vouch(&mut script, site, &[]));
+        script.pass(LEASE_MS + 500, &[]);
+        assert!(!script.hub.state().is_halted());
+        let addenda = script.status(PATIENT).unwrap().addenda;
+        let late = Vec::from_iter(addenda.iter().map(|addendum| addendum.site));
+        assert_eq!(late, [SiteId(BYSTANDER)]);
+    }
+}
+
 #[test]
 fn a_lost_fence_says_nothing_of_an_identifier_that_the_recovery_adds() {
     let mut later = Script::new();

@@ -154,9 +154,13 @@ impl Debts {
         self.of(index).find(|debt| debt.site == site)
     }
 
-    /// That for each of `indexes`. Each kind of row has a short loop of its own, in which the processor waits for
-    /// many of them at once.
+    /// That for each of `indexes`. After a recovery, a site owes many thousands whose rows are scattered on the disk.
     pub(super) fn get_all(&self, indexes: &[usize], site: SiteId) -> Vec<Option<Debt>> {
+        tamsin_tables::in_parts(indexes, |part| self.get_some(part, site)).concat()
+    }
+
+    /// Each kind of row has a short loop of its own, in which the processor waits for many of them at once.
+    fn get_some(&self, indexes: &[usize], site: SiteId) -> Vec<Option<Debt>> {
         let places = Vec::from_iter(indexes.iter().map(|&index| self.places(index)));
         let firsts = Vec::from_iter(places.iter().map(|it| self.all.get(it.start)));
         let find = |(places, first): (Range<usize>, Option<Debt>)| {

@@ -8,6 +8,7 @@ use itertools::Either;
 use tamsin_protocol::{
     Attestation, Claim, LogIndex, Pseudonym, RosterStatus, SiteId, StaysDigest, Work, fingerprint,
 };
+use tamsin_tables::map_in_parts;
 
 use super::debts::{Debt, Retraining};
 use super::{ErasureKey, Erasures, Located};
@@ -146,10 +147,11 @@ impl Erasures {
 
     /// Whether `site` owes all that this `attestation` claims.
     pub fn awaits_all(&self, site: SiteId, attestation: &Attestation) -> bool {
-        let indexes = attestation.pseudonyms().map(|id| self.assigned_index(id));
+        let pseudonyms = Vec::from_iter(attestation.pseudonyms());
+        let indexes = map_in_parts(&pseudonyms, |&id| self.assigned_index(id));
         let awaits =
             |debt: Option<Debt>| debt.is_some_and(|it| it.listing().awaits(attestation.claim));
-        let indexes: Option<Vec<usize>> = indexes.collect();
+        let indexes: Option<Vec<usize>> = indexes.into_iter().collect();
         indexes.is_some_and(|it| self.debts.get_all(&it, site).into_iter().all(awaits))
     }
 

@@ -40,7 +40,7 @@ pub(crate) struct EarlierCompletions {
     pub(crate) unwritten: Map<(Pseudonym, SiteId), u32>,
     /// The erasures that an earlier release listed apart from the rest of their call.
     pub(crate) listed_apart: Vector<Pseudonym>,
-    /// The open erasures whose purges this halt has taken back. Their holders are checked at its end.
+    /// The open erasures that have gained a holder or a purge in this halt. Their holders are checked at its end.
     pub(crate) unchecked_purges: Vector<Pseudonym>,
 }
 

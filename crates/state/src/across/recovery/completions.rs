@@ -333,6 +333,7 @@ impl State {
             } else if was_complete {
                 self.erasures.stop_aging(erasure);
             } else if !self.erasures.is_complete(erasure) {
+                self.check_purge_after_halt(erasure);
                 let late = [
                     self.erasures.late_for_purge(erasure),
                     self.late_for_returned_purge(erasure),

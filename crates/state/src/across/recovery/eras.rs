@@ -213,6 +213,9 @@ impl State {
             };
             let accounts = &mut self.recovery.earlier_completions.accounts;
             accounts.insert(pseudonym, returned);
+            if returned.steps.purged_ms.is_some() && self.erasures.is_assigned(pseudonym) {
+                self.check_purge_after_halt(pseudonym);
+            }
             if self.erasures.restate(log_index, site, account) {
                 // The request has another place among the links, which changes what waits in drafts.
                 self.accept(log_index, site, &[account.request], true);

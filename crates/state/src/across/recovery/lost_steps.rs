@@ -6,8 +6,9 @@
 
 use itertools::Itertools;
 use tamsin_protocol::{
-    CompletionDetail, PersonMark, Pseudonym, RosterStatus, SiteId, Steps, Subject,
+    CompletionDetail, PersonMark, Pseudonym, RosterStatus, SiteId, Steps, Subject, Vocabulary,
 };
+use tamsin_tables::filter_map_in_parts;
 
 use crate::State;
 use crate::across::erasures::reports::Reporter;
@@ -104,10 +105,22 @@ impl State {
         holdings.filter(|holding| !is_covered(holding)).collect()
     }
 
+    /// In a halt, has the holders of the open and assigned `erasure` checked against any purge that has come back by
+    /// its end. An erasure that is assigned only then is checked at once.
+    pub(crate) fn check_purge_after_halt(&mut self, erasure: Pseudonym) {
+        if self.is_halted() && self.vocabulary() >= Vocabulary::FOURTH {
+            let earlier = &mut self.recovery.earlier_completions;
+            earlier.unchecked_purges.push_back(erasure);
+        }
+    }
+
     /// Opens the addenda that the purges which a halt has taken back call for.
     pub(crate) fn check_returned_purges(&mut self, now: Moment) {
         let unchecked = std::mem::take(&mut self.recovery.earlier_completions.unchecked_purges);
-        let is_open = |&erasure: &Pseudonym| self.completed_ms(erasure).is_none();
-        self.find_late_holders(now, &unchecked.into_iter().filter(is_open).collect_vec());
+        let open = filter_map_in_parts(&Vec::from_iter(unchecked), |&erasure| {
+            let is_purged = self.returned_steps(erasure).purged_ms.is_some();
+            (is_purged && self.completed_ms(erasure).is_none()).then_some(erasure)
+        });
+        self.find_late_holders(now, &open);
     }
 }

@@ -3,9 +3,11 @@
 //! A rewritten number is found only if a site of this release has had the real one at hand. From the first
 //! link or erasure for which none may have had it, every hospital that may hold such a number is unsure.
 
+use itertools::Itertools;
 use tamsin_protocol::{Event, LogIndex, Pseudonym, SiteId, Unexplained, Vocabulary};
+use tamsin_tables::map_in_parts;
 
-use crate::{Erasure, State};
+use crate::{Erasure, STEP_ERASURES, State};
 
 impl State {
     pub(crate) fn note_unexplained(&mut self, log_index: LogIndex, event: &Event) {
@@ -41,8 +43,15 @@ impl State {
             // After a recovery, a link or an open erasure may be one that an earlier release had taken.
             Event::Link(_) => self.log.vocabulary() < Vocabulary::SECOND || self.epoch() > 0,
             Event::Vocabulary(Vocabulary::SECOND) | Event::Resume if !self.is_halted() => {
-                let mut open = self.erasures.incomplete_since(LogIndex::MAX);
-                open.any(|id| !id.is_stay() && self.earlier_completion(id).is_none())
+                // A recovery has opened every erasure again, and each takes a read of the disk.
+                let open = self
+                    .erasures
+                    .incomplete_since(LogIndex::MAX)
+                    .chunks(STEP_ERASURES);
+                let was_open =
+                    |&id: &Pseudonym| !id.is_stay() && self.earlier_completion(id).is_none();
+                (open.into_iter())
+                    .any(|some| map_in_parts(&some.collect_vec(), was_open).contains(&true))
             }
             Event::Excuse { .. } | Event::Unsearched => true,
             _ => false,
