@@ -385,6 +385,15 @@ pub enum Event {
     /// Whether `site` has put off giving back some of what it had confirmed in lost entries. Meanwhile the ledger
     /// cannot tell it what its disk lacks. This is of the fourth vocabulary.
     SealsDue { site: SiteId, stands: bool },
+    /// This run of a hub took a copy of the ledger to another machine, here or in lost entries. The old hubs may still
+    /// grant leases, so no erasure is fenced until every hospital has left them. This is of the fourth vocabulary.
+    Moved(u64),
+    /// The old hubs grant these sites no more leases. Each process joins, since it may hold a last one. This is of
+    /// the fourth vocabulary.
+    LeftOldHubs(Vec<Incarnation>),
+    /// Erasures stop waiting for the roster of this removed hospital, and name it as unsure until it gives that back.
+    /// This is of the fourth vocabulary.
+    WriteOff { site: SiteId },
     /// The keepers are to get the era's accounts of these erasures ahead of their batches, if they are open. This is
     /// of the fourth vocabulary.
     RestateAhead(Vec<Pseudonym>),
@@ -428,6 +437,12 @@ impl Incarnation {
             site,
             run: u64::MAX,
         }
+    }
+
+    /// Stands for any process of `site` with a lease from the hubs' old machines, of which no entry need tell.
+    pub fn of_old_hubs(site: SiteId) -> Self {
+        let run = u64::MAX - 1;
+        Self { site, run }
     }
 }
 

@@ -474,6 +474,14 @@ impl Site {
         is_waiting || self.is_connected()
     }
 
+    /// Passes on an operator's word, such as [`ToHub::OldHubsOff`]. Returns whether a leader can be told.
+    pub fn pass_on(&mut self, word: ToHub) -> bool {
+        if self.is_connected() {
+            self.core.send(word);
+        }
+        self.is_connected()
+    }
+
     /// The machine's clock has leapt, so it may have been resumed from a snapshot of its memory and its disk.
     /// As after a reboot, the disk [may be old](Memory::may_be_old) until a new session shows otherwise.
     pub fn note_clock_leap(&mut self) {

@@ -3,7 +3,8 @@
 //! ```text
 //! TRU5: all that TRF5 has, of a patient whom no load has named since a frame of the first format
 //! TRF5: the rows that were given up | all that TRF3 has | the rest of the history | the stated times of
-//!       labels, which the first frames of this format lack
+//!       labels, which the first frames of this format lack | if any stay is set aside: those stays, whose
+//!       rows lie among the given up ones, and the hours that really were given up
 //! TRU3: all that TRG3 has, of a patient whom no load has named since a frame of the first format
 //! TRG3: the rows that were given up | all that TRF3 has
 //! TRF3: holding | ancestors | likenesses | ages | corrections | history
@@ -12,11 +13,14 @@
 //! TRF1: holding | corrections | the history's versions and visits, unless it has none
 //! ```
 
+use std::io::BufWriter;
+
+use serde::Serialize;
 use tamsin_protocol::Holding;
 use tamsin_protocol::holding::Corrections;
 
 use crate::ages::Ages;
-use crate::chart::Chart;
+use crate::chart::{Chart, pack};
 use crate::dates::DateNotes;
 use crate::history::History;
 use crate::likeness::Likeness;
@@ -41,9 +45,50 @@ pub(crate) fn is_unexplained(magic: &[u8]) -> bool {
     magic == FIRST_MAGIC || magic == THIRD_UNEXPLAINED_MAGIC || magic == UNEXPLAINED_MAGIC
 }
 
-pub(crate) struct Notes {
-    pub corrections: Corrections,
-    pub history: History,
+pub(crate) struct Notes;
+
+impl History {
+    /// The fields that every frame of this release has.
+    fn encodable(&self) -> impl Serialize {
+        let newer_fields = (
+            &self.date_notes,
+            &self.corrected,
+            &self.later_likenesses,
+            self.forgotten_ms,
+            self.may_have_padding,
+            &self.erased_stays,
+            &self.unordered_dates,
+            &self.padded_keys,
+            &self.aliases,
+        );
+        let newest_fields = (
+            &self.unordered_rows,
+            &self.stated,
+            &self.names,
+            &self.spellings,
+            &self.sources,
+            &self.onsets,
+            &self.labelled_ms,
+        );
+        (self, newer_fields, newest_fields)
+    }
+
+    /// Tells this history from any other. A copy to compare with could take a hundred megabytes.
+    pub fn digest(&self) -> blake3::Hash {
+        let apart = (&self.set_aside, &self.given_up, self.is_unexplained);
+        digest(&(self.encodable(), apart))
+    }
+
+    /// The same for the times of its hours and dates alone.
+    pub fn digest_of_times(&self) -> blake3::Hash {
+        digest(&(&self.times, &self.stated, &self.date_notes))
+    }
+}
+
+fn digest(fields: &impl Serialize) -> blake3::Hash {
+    let hasher = postcard::to_io(fields, BufWriter::new(blake3::Hasher::new()));
+    let hasher = hasher.ok().and_then(|buffer| buffer.into_inner().ok());
+    hasher.expect("notes are plain data").finalize()
 }
 
 impl Notes {
@@ -61,33 +106,16 @@ impl Notes {
             chart.ages(),
         );
         let history = &chart.history;
-        let newer_fields = (
-            &history.date_notes,
-            &history.corrected,
-            &history.later_likenesses,
-            history.forgotten_ms,
-            history.may_have_padding,
-            &history.erased_stays,
-            &history.unordered_dates,
-            &history.padded_keys,
-            &history.aliases,
-        );
-        let newest_fields = (
-            &history.unordered_rows,
-            &history.stated,
-            &history.names,
-            &history.spellings,
-            &history.sources,
-            &history.onsets,
-            &history.labelled_ms,
-        );
         let given_up = given_up.map(Chart::encode).unwrap_or_default();
-        let notes = (for_index, corrections, history, newer_fields, newest_fields);
+        let notes = (for_index, corrections, history.encodable());
         let magic = match history.is_unexplained {
             true => UNEXPLAINED_MAGIC,
             false => MAGIC,
         };
-        let bytes = postcard::to_stdvec(&(given_up, notes));
+        let bytes = match history.set_aside.is_empty() {
+            true => postcard::to_stdvec(&(given_up, notes)),
+            false => postcard::to_stdvec(&(given_up, notes, &history.set_aside, &history.given_up)),
+        };
         (magic, bytes.expect("notes are plain data"))
     }
 
@@ -121,9 +149,17 @@ impl Notes {
         Ok((holding, likenesses, ages))
     }
 
-    pub fn decode(magic: [u8; 4], mut bytes: &[u8]) -> postcard::Result<Self> {
+    /// The corrections, and the bytes after them.
+    pub fn take_corrections(
+        magic: [u8; 4],
+        mut bytes: &[u8],
+    ) -> postcard::Result<(Corrections, &[u8])> {
         Self::take_for_index(magic, &mut bytes)?;
-        let (corrections, mut rest) = postcard::take_from_bytes(bytes)?;
+        postcard::take_from_bytes(bytes)
+    }
+
+    pub fn decode_history(magic: [u8; 4], bytes: &[u8]) -> postcard::Result<History> {
+        let (_, mut rest) = Self::take_corrections(magic, bytes)?;
         let mut history = History::default();
         if magic == MAGIC || magic == THIRD_MAGIC {
             (history, rest) = postcard::take_from_bytes(rest)?;
@@ -154,7 +190,10 @@ impl Notes {
                     rest,
                 ) = postcard::take_from_bytes(rest)?;
                 if !rest.is_empty() {
-                    history.labelled_ms = postcard::from_bytes(rest)?;
+                    (history.labelled_ms, rest) = postcard::take_from_bytes(rest)?;
+                }
+                if !rest.is_empty() {
+                    (history.set_aside, history.given_up) = postcard::from_bytes(rest)?;
                 }
             } else if !rest.is_empty() {
                 history.unordered_rows = postcard::from_bytes(rest)?;
@@ -172,10 +211,13 @@ impl Notes {
         if magic != MAGIC {
             history.infer_stated_hours();
         }
+        pack(&mut history.times);
+        pack(&mut history.sendings);
+        pack(&mut history.likenesses);
+        pack(&mut history.later_likenesses);
+        pack(&mut history.stated);
+        pack(&mut history.names);
         history.may_have_padding |= magic == FIRST_MAGIC || magic == SECOND_MAGIC;
-        Ok(Self {
-            corrections,
-            history,
-        })
+        Ok(history)
     }
 }

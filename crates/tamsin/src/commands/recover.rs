@@ -1,9 +1,9 @@
 //! `tamsin recover`.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use futures_util::future::join_all;
+use futures_util::future::{join_all, select_ok};
 use tamsin_client::shapes::{
     LostDecision, LostLine, LostLines, Network, Presence, Recovery, RosterState, SiteOverview,
 };
@@ -40,6 +40,15 @@ pub struct Args {
     /// after a power cut go on. If that is untrue, erased patients may be served again
     #[arg(long, conflicts_with_all = ["without", "accept"])]
     nothing_restored: bool,
+    /// State that no hub still runs on a machine which it had before a restore, so that erasures are
+    /// fenced without the hospitals that have not been heard since. If that is untrue, those may go on
+    /// serving erased patients
+    #[arg(long, conflicts_with_all = ["without", "accept", "nothing_restored", "confirm", "dismiss"])]
+    old_hubs_off: bool,
+    /// Stop waiting for the roster of this removed hospital, which can never run again. Erasures then
+    /// complete without it, and their certificates say that it may still have the patient
+    #[arg(long, value_name = "SITE", conflicts_with_all = ["without", "accept", "nothing_restored", "old_hubs_off", "confirm", "dismiss"])]
+    write_off: Option<SiteId>,
     /// Accept the decisions that this site contests, by the fingerprint in its status. First ask
     /// the other hospitals whether they made them
     #[arg(long, value_name = "FINGERPRINT")]
@@ -61,8 +70,24 @@ pub async fn run(args: Args) -> Result<()> {
         without: args.without.iter().map(SiteId::to_string).collect(),
         accept: args.accept,
         nothing_restored: args.nothing_restored,
+        old_hubs_off: args.old_hubs_off,
+        write_off: args.write_off.map(|site| site.to_string()),
     };
     let mut sites = args.target.sites()?;
+    if args.old_hubs_off {
+        let is_noted = |all: &[SiteOverview]| with_old_hubs(all).is_none();
+        give_word(&sites, &recovery, args.wait, is_noted).await?;
+        println!("Erasures no longer wait for the old hubs.");
+        return Ok(());
+    }
+    if let Some(name) = &recovery.write_off {
+        let is_known = |it: &SiteOverview| {
+            it.site == *name && it.state == Presence::Removed && it.roster == RosterState::Known
+        };
+        give_word(&sites, &recovery, args.wait, |all| all.iter().any(is_known)).await?;
+        println!("Erasures no longer wait for the roster of {name}.");
+        return Ok(());
+    }
     sites.retain(|site| {
         !recovery
             .without
@@ -119,7 +144,56 @@ pub async fn run(args: Args) -> Result<()> {
             .as_deref()
             .unwrap_or("This hospital has done its part.")
     );
+    // The hospitals that are up are about to be heard.
+    let mut away = overviews.unwrap_or_default();
+    away.retain(|it| it.state != Presence::Online || it.roster != RosterState::Known);
+    with_old_hubs(&away).inspect(|wait| println!("{wait}"));
     Ok(())
+}
+
+/// One hospital's `word` is enough. It is repeated until the ledger has it, since a leader may die first.
+async fn give_word(
+    sites: &[Client],
+    word: &Recovery,
+    wait: Duration,
+    is_noted: impl Fn(&[SiteOverview]) -> bool,
+) -> Result<()> {
+    let give_at = async |site: &Client| {
+        let network = site.get::<Network>("/v1/network").await?;
+        let is_noted = is_noted(&network.sites);
+        if !is_noted {
+            let request = site.request(Method::POST, "/v1/recovery");
+            site.send(request.json(word)).await?;
+        }
+        Ok::<_, tamsin_client::Error>(is_noted)
+    };
+    let deadline = Instant::now() + wait;
+    loop {
+        match select_ok(sites.iter().map(|site| Box::pin(give_at(site)))).await {
+            Ok((true, _)) => return Ok(()),
+            Err(error) if error.status().is_some_and(|it| it < 500) => return Err(error.into()),
+            last if Instant::now() >= deadline => {
+                let cause = last
+                    .err()
+                    .map_or(anyhow!("too few keepers may be up"), Into::into);
+                return Err(cause.context(Exit::TryAgain("the ledger has yet to note that".into())));
+            }
+            _ => tokio::time::sleep(LOOK_EVERY).await,
+        }
+    }
+}
+
+/// What an operator must know if the hubs' old machines may be granting leases to some of the `sites`.
+pub(super) fn with_old_hubs(sites: &[SiteOverview]) -> Option<String> {
+    let awaited = sites.iter().filter(|it| it.may_be_with_old_hubs);
+    let awaited = Vec::from_iter(awaited.map(|it| it.site.as_str())).join(", ");
+    (!awaited.is_empty()).then(|| {
+        format!(
+            "No erasure is fenced, since a hub was restored on another machine and the old one may \
+             still give leases to {awaited}. Connect those, or make sure that the old hubs are off \
+             and run `tamsin recover --old-hubs-off`."
+        )
+    })
 }
 
 async fn lost_at(site: &Client) -> Result<Vec<LostLine>> {
