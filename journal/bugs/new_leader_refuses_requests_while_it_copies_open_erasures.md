@@ -25,4 +25,7 @@ A batch is as long as the leader's budget for a step, so the simulator's tight s
 
 With 500,000 open erasures on real processes, the first request was accepted 1.1 s after the leader's death, against 7.8 s at dbdcff31. That is one run of each, on a busy machine.
 
-**The cost.** The ledger has a new event, of the fourth vocabulary. While more than one batch is open, questions about older erasures still wait for all of them after a change of leader, and get 503 if that takes over five seconds.
+**Questions about older erasures** at first waited for all the batches, and got 503 if that took over five seconds. A reply that is held back with the statuses of up to 200 erasures, none of which has links, now has those restated in the next entry (`RestateAhead`).
+It then waits for two batches at most. `streaming::a_new_leader_restates_an_old_erasure_as_soon_as_somebody_asks_about_it` shows that.
+
+**The cost.** The ledger has two new events, of the fourth vocabulary. While more than one batch is open, lists, pages and erasures with links still wait for all of them after a change of leader, since they tell of erasures that they do not name.

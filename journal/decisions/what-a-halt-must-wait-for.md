@@ -9,7 +9,7 @@ The sites put back 210 MB of erasures, 850 MB of rosters and over 3 GB of checks
 |---|---|---|
 | Requests and links, and the check of each trail | No erased patient may be loaded or served, and no request may be denied. | Yes. |
 | Rosters | A contribution is clean only if its site knows which of its patients are erased, and a fence is true only if every holder's slot is clean. | For each site that contributes. |
-| Seals | Only a site's own notice that its disk has lost records. | **No,** if a site that loses its disk meanwhile knows that the ledger cannot tell it. |
+| Seals | A site's own notice that its disk has lost records, and the test of a successor's secret. | **Only for a few,** if a site that loses its disk meanwhile knows that the ledger cannot tell it. |
 
 ## Where the time went
 
@@ -25,12 +25,20 @@ The large run never got as far as the last two, so its estimate of 13 minutes wa
 
 ## What we changed
 
-- **Seals follow the halt.** A site that has more than 1,024 to give writes `SealsDue` in their place, ahead of its vouch. Afterwards the leader asks six sites at a time for 8,192 each, or one while a request, a round or a welcome waits.
+- **Seals follow the halt.** A site gives 1,024, and writes `SealsDue` in place of the rest, ahead of its vouch. Afterwards the leader asks six sites at a time for 8,192 each, or one while a request, a round or a welcome waits.
   So no batch queues in its memory or ahead of a client's call. The site sends each patient's present seal, so none can undo a later load. A site that is emptied, restored or rebooted before it is through has an unknown loss, as it would have had in the halt.
 - **A site expects the roster that it has given back,** without the seals that it has yet to send. Its digests then match the ledger's, and a welcome lists only the erasures that it owes.
 - **Returned accounts, completions and holders are judged on eight threads,** and so are the listings of what a site owes. Followers read those rows ahead too.
 - The leader no longer looks up each patient of a returning roster among the erasures, for an answer that did not depend on it.
 - A step of a halt takes up to three calls of rosters or eight of trails, where it took one. Nothing waits for such a step, and each costs a write.
+
+A second profile, of 900,000 erasures, showed what only appears once the tables outgrow their memory. The times are of the leader's thread, which took 57 s in all.
+
+| s | what | now |
+|---|---|---|
+| 9.6 | It checked that a site owes what it attests, with one read of the disk for each erasure. | Those reads are side by side. |
+| 5.8 | The entry that ends the halt asked of every erasure whether it had been complete. | So are these. |
+| 4.9 | It looked up each returned request, although four of five were known. | So are these. The receipts of holders and askers also have no completions read ahead any more. |
 
 ## Options that we did not build
 
@@ -50,6 +58,7 @@ A hospital that is removed in that time never gives the rest of its seals.
 ## Wrong guesses
 
 - We took the bytes for the cost. There are a tenth as many erasures as patients at the large size, but each costs the leader's thread some forty times as much as a patient.
+- We first put off all of a site's seals. An outside test then removed such a hospital, and its successor could load nothing, since the ledger had no seal on which to test its secret.
 - We expected the rosters' Merkle trees to matter. They took under 1% of that thread.
 
 ## What still stands in the way

@@ -581,7 +581,7 @@ pub struct Welcome {
     /// Whether the site has put off giving back seals in a recovery, and has not given the last of them since.
     /// A patient who is listed without one may then have had confirmed records.
     pub lacks_seals: bool,
-    /// If the ledger is halted, a site that has more seals than this to give back puts them off.
+    /// If the ledger is halted, a site gives back no more seals than this, and puts off the rest.
     pub seals_in_halt_max: usize,
     /// Whether it lacks the site's word only because it has not heard the site since a cold start.
     pub unheard: bool,

@@ -240,9 +240,9 @@ impl Holdings {
         seals
     }
 
-    /// The same for all the unsealed patients.
-    pub(super) fn take_all_seals(&mut self) -> Vec<(Pseudonym, Seal)> {
-        self.take_seals(&Vec::from_iter(self.unsealed()))
+    /// The same for the first `count` unsealed patients.
+    pub(super) fn take_first_seals(&mut self, count: usize) -> Vec<(Pseudonym, Seal)> {
+        self.take_seals(&Vec::from_iter(self.unsealed().take(count)))
     }
 
     /// In order.

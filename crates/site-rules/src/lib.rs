@@ -787,10 +787,12 @@ impl Core {
         let are_too_many = self.holdings.unsealed().len() > welcome.seals_in_halt_max;
         let puts_off_seals =
             !self.is_removed() && (welcome.lacks_seals || (welcome.halted && are_too_many));
-        let unsealed = match puts_off_seals {
-            true => Vec::new(),
-            false => self.holdings.take_all_seals(),
-        };
+        // The ledger needs some seals at once, since a successor's secret is tested on them.
+        let unsealed = self.holdings.take_first_seals(match puts_off_seals {
+            true if welcome.halted => welcome.seals_in_halt_max,
+            true => 0,
+            false => usize::MAX,
+        });
         let must_restore = match self.is_removed() {
             true => diverged && history.is_consented_to(self),
             false => diverged || welcome.halted || !strays.is_empty(),

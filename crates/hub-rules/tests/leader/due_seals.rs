@@ -177,7 +177,7 @@ impl Recovery {
 #[test]
 fn a_request_finds_its_holder_before_the_seals_are_back() {
     let mut recovery = Recovery::resumed(PATIENTS);
-    assert_eq!((recovery.sealed(), recovery.lacks_seals()), (0, true));
+    assert_eq!((recovery.sealed(), recovery.lacks_seals()), (1_024, true));
     let reply = recovery.script.call(2, Call::erase([patient(7)]));
     assert!(matches!(reply, Some(Reply::Accepted(_))));
     recovery.run();
@@ -193,7 +193,7 @@ fn a_request_finds_its_holder_before_the_seals_are_back() {
         Event::Confirm { seals, .. } => Some(seals.len()),
         _ => None,
     }));
-    assert_eq!(batches.len(), 3, "{batches:?}");
+    assert_eq!(batches.len(), 4, "{batches:?}");
     assert!(!recovery.site.has_unknown_loss() && !recovery.site.records_missing());
 }
 
@@ -218,7 +218,7 @@ fn no_welcome_lists_a_roster_that_the_site_has_just_given_back() {
 fn a_site_that_loses_its_disk_while_seals_are_due_cannot_tell_what_it_lacks() {
     let mut recovery = Recovery::resumed(PATIENTS);
     recovery.give(1);
-    assert!((1..PATIENTS).contains(&recovery.sealed()));
+    assert!((1_025..PATIENTS).contains(&recovery.sealed()));
     // The second time, only the ledger remembers the loss.
     for _ in 0..2 {
         recovery.empty_the_disk();
@@ -268,10 +268,10 @@ fn the_status_follows_rosters_and_checks_of_trails() {
         )
     };
     let requests = Call::RestoreRequests(Vec::new());
-    assert_eq!(after(requests), text(3, "giving back erasures"));
+    assert_eq!(after(requests), text(4, "giving back erasures"));
     let seals = Call::RestoreSeals(Vec::new());
-    assert_eq!(after(seals), text(4, "giving back rosters"));
-    for calls in [5, 6] {
+    assert_eq!(after(seals), text(5, "giving back rosters"));
+    for calls in [6, 7] {
         let check = Call::CheckTrail(Vec::new());
         assert_eq!(after(check), text(calls, "checking audit trails"));
     }

@@ -85,7 +85,7 @@ fn a_holder_that_the_lost_purge_did_not_cover_gets_an_addendum() {
 fn so_does_such_a_holder_among_more_erasures_than_one_step_assigns() {
     let mut lost = all_but_retrained(Script::new());
     let others = crate::list_receipts::patients(0..tamsin_state::STEP_ERASURES);
-    let reply = lost.call(HOLDER, Call::erase(others));
+    let reply = lost.call(BYSTANDER, Call::erase(others));
     assert!(matches!(reply, Some(Reply::Accepted(_))), "{reply:?}");
     let script = recovered(&lost, lost.receipts(BYSTANDER), &BOTH);
     let mut events = script.entries.iter().flat_map(|entry| &entry.events);
