@@ -400,6 +400,9 @@ pub enum Event {
     Approved(Vec<crate::ApprovedOrder>),
     /// The requests at this position have this [case](crate::Occasion::case). This is of the fourth vocabulary.
     Case(crate::Position, crate::Tag),
+    /// The keepers are to get the era's accounts of these erasures ahead of their batches, if they are open. This is
+    /// of the fourth vocabulary.
+    RestateAhead(Vec<Pseudonym>),
 }
 
 /// The terms on which a federation starts.
