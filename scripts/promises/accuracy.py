@@ -24,10 +24,10 @@ ALERT_FROM, POINTS_ALLOWED, ALERTS_KEPT = 0.03, 1, 0.8
 Figures = tuple[float, float]  # the AUROC in points, and the share of the septic hours that alert
 
 
-def synth(name: str, *flags: object) -> list[pa.Table]:
+def synth(name: str, *flags: object, held_out: int = 1500) -> list[pa.Table]:
     """A hospital's records, and new patients like them."""
     folder = scratch() / name
-    need(cli("synth", folder, "--sites", 1, "--held-out", 1500, *flags)[0] == 0, "set-up: no records were made")
+    need(cli("synth", folder, "--sites", 1, "--held-out", held_out, *flags)[0] == 0, "set-up: no records were made")
     own, new = (pq.read_table(folder / f"{part}.parquet") for part in ("site-1", "held-out"))
     ids = pc.binary_join_element_wise(name, own["patient_id"].cast(pa.string()), "-")
     return [own.set_column(own.schema.get_field_index("patient_id"), "patient_id", ids), thinned(new, False, 4)]
@@ -114,4 +114,5 @@ def check() -> str:
     return "ok"
 
 
-run(check)
+if __name__ == "__main__":
+    run(check)
