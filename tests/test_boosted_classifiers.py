@@ -5,6 +5,7 @@ import sys
 import tomllib
 from importlib import metadata
 from pathlib import Path
+from types import SimpleNamespace
 
 import lightgbm
 import numpy as np
@@ -14,8 +15,10 @@ import xgboost
 from federation import ROOT, TAMSIN
 from packaging.requirements import Requirement
 from packaging.utils import canonicalize_name
+from sklearn.model_selection import GridSearchCV
 
 from tamsin import trees
+from tamsin.sklearn import SklearnLearner
 
 LEARNER = """
 from lightgbm import LGBMClassifier
@@ -123,3 +126,16 @@ def test_a_booster_with_rounds_after_the_best_is_refused_with_that_cause(tmp_pat
     (tmp_path / "boosted.py").write_text(LEARNER_THAT_STOPS_EARLY)
     done = check_file(tmp_path)
     assert done.returncode == 1 and "If it stops early" in done.stdout + done.stderr
+
+
+@pytest.mark.parametrize("is_searched", [False, True])
+def test_lightgbm_trains_with_the_learners_threads_and_not_on_every_core(is_searched: bool) -> None:
+    class Boosted(SklearnLearner):
+        def build(self, data: object, seed: int) -> object:
+            classifier = lightgbm.LGBMClassifier(n_estimators=2, verbose=-1)
+            return GridSearchCV(classifier, {}, cv=2) if is_searched else classifier
+
+    learner = Boosted(["a", "b"], 1)
+    learner.train(SimpleNamespace(inputs=np.eye(100, 2, dtype=np.float32), labels=np.arange(100) % 2), 1)
+    fitted = getattr(learner.classifier, "best_estimator_", learner.classifier)
+    assert fitted.booster_.params["num_threads"] == 1

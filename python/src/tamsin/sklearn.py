@@ -49,12 +49,16 @@ class SklearnLearner(Learner):
         if np.bincount(labels, minlength=2).min() < CLASS_HOURS_MIN:
             self.classifier = _without_opinion(len(self.inputs))
             return
-        for name, value in classifier.get_params().items():
+        settings = classifier.get_params()
+        for name, value in settings.items():
             if name.endswith("random_state") and value is None:
                 classifier.set_params(**{name: seed})
             elif name.endswith("n_jobs"):
                 # A worker may not make joblib's locks, and a forest's threads add up their votes in any order.
-                classifier.set_params(**{name: None})
+                # To LightGBM, however, None means a thread for every core.
+                owner = settings.get(name.rpartition("__")[0], classifier)
+                is_lightgbm = any(kind.__name__ == "LGBMModel" for kind in type(owner).__mro__)
+                classifier.set_params(**{name: self.threads if is_lightgbm else None})
         inputs = data.inputs
         if len(labels) < len(self.inputs):
             # A step such as PCA needs as many rows as it makes columns, and the sample has only 64.
