@@ -362,12 +362,11 @@ impl EntryBuilder<'_> {
             let reason = "the deposit does not follow this site's last";
             return Err(Reply::Unavailable(reason.into()));
         }
-        self.charge(
-            quotas,
-            site,
-            Event::Deposit { site, deposit },
-            Purpose::Deposit,
-        )
+        let purpose = match deposit.goes_ahead() {
+            true => Purpose::Erasure,
+            false => Purpose::Deposit,
+        };
+        self.charge(quotas, site, Event::Deposit { site, deposit }, purpose)
     }
 
     fn note_runs(&mut self, quotas: &mut Quotas, site: SiteId, news: RunNews) -> Outcome {
