@@ -41,6 +41,7 @@ The last pass reran twelve earlier finds, and tried backups, stays and the trail
 | etcd 3.5 loses a write. | With 3.5.1, 51 faults and 3,460 erasures lost nothing. Later versions, and a power loss inside etcd, were not tried. |
 | A newcomer says `records_missing`. | It did not show in seven directed cases. We found a cause by reading, and fixed it. |
 | After all records were written off, a restore gives none, and `--keep` deletes the backup that had them. | It repeats, and is what a write-off means. Before the write-off, `--keep` refuses to delete that backup. After it, the restore does read that backup, and the site keeps its rows out of the model and says `records_missing`. The runbook now says to restore before writing off. |
+| A request gets 202 without a second copy of its line. | With the quota used up that was real, and is [fixed](../bugs/request_has_one_copy_once_the_trails_quota_is_used_up.md). With a dead mirror the other disk has the line, and the status names the trouble. |
 | A start takes rot in the last commit of the trail's log for a torn write. | It does, and the line comes back from the second copy. A test now shows that. |
 | `MaxAbsScaler(clip=True)` and isotonic calibration differ from their exports. | The scaler's export does not clip, and 3% of rows differed by up to 0.015. `tamsin learner check` refuses it, except before trees, where it changes nothing. In 21 isotonic fits on up to 30,000 rows, moving the trees' output by its last bit moved no risk by over 0.0001. One fit on the check's 64 rows had a step of 0.02, and was refused. |
 | A checkpoint that rots fails audits. | It was real, and is [fixed](../bugs/checkpoint_that_rots_fails_audits_until_a_restart.md). |
@@ -53,7 +54,6 @@ The last pass reran twelve earlier finds, and tried backups, stays and the trail
 ## Leads that nobody has followed
 
 - With 110bd8e6, which we took back, the simulator's resumed hubs failed at seed 60: a site had records of a patient who was said to be purged. That commit may only have led to a fault that is still there.
-- A request gets 202 without a second copy of its line if the trail's quota is used up or the mirror is dead.
 - An approved chart's own erasure gets no addendum when a sibling's draft is approved later, although its certificate names that holder.
 - A successor has no limit on age although its predecessor had one, and nothing says so.
 - A site that is frozen between its welcome and its first lease would not notice that another ran in its place.
@@ -90,4 +90,4 @@ Each was read by somebody who had not written it.
 | Promise 80 | A standby in a copied folder is silent until a hub has cleared it. That refused predictions for up to 2.5 s. | The first excuse had no end. It now ends once the site has reached the ledger. |
 | Chaos, on members that are left out | A newcomer or an emptied site can have no septic hour, and its members then have no standing. | The first version still flagged newcomers, and excused an emptied site for good. Both are mended. The judge does not see the labels, so it takes a newcomer's word. `remembered` goes by the same status, and `forgotten` is unchanged. |
 | The share of requests that need a person | A chart no longer erases. | After readmissions it is 4.85% by national number, and its bound went from 3% to 5.8%. |
-| A unit test of scores | Its case of one shard was dropped. | No reason was given. Real processes pass that case, and it should come back. |
+| A unit test of scores | Its case of one shard was dropped. | No reason was given. It is back: the judge of retirements had tripped over patients who are held out, so the test now erases others. |

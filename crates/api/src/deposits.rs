@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use tamsin_client::shapes::Timestamp;
 use tamsin_office::{Batch, Office, Undeposited, Unread};
-use tamsin_protocol::sealing::{PieceSize, seal_batch};
+use tamsin_protocol::sealing::{BatchKind, PieceSize, seal_batch};
 use tamsin_protocol::trail::{DamagedDeposit, Deposit, Deposited};
 use tamsin_protocol::{Answer, Query, Quota};
 use tamsin_site::{Error, Site};
@@ -36,6 +36,8 @@ const FETCH_PATIENCE: Duration = Duration::from_secs(10);
 const PRECEDENCE_MAX: Duration = Duration::from_millis(500);
 /// A batch is cut again into large pieces only if it has so many small ones left.
 const RECUT_PIECES_MIN: usize = 4;
+
+const NOT_TAKEN: &str = "the ledger has yet to take the second copy of this site's audit trail";
 
 /// What the ledger has of the trail, and what it lacks.
 #[derive(Clone)]
@@ -65,6 +67,8 @@ pub struct Deposits {
     tries: Arc<Tries>,
     /// The id of the last event that this process has deposited.
     last_id: Arc<AtomicI64>,
+    /// The id up to which this process's requests and decisions have gone ahead of other events.
+    last_id_ahead: Arc<AtomicI64>,
     /// How many pieces the ledger has taken from this process.
     pieces: Arc<AtomicU64>,
     /// Whether a piece is on its way. Its call has a deadline of its own.
@@ -77,6 +81,7 @@ pub struct Deposits {
 impl Deposits {
     pub fn new(site: Site, office: Office) -> Self {
         Self {
+            last_id_ahead: Arc::new((1_000 * site.started_ms() as i64).into()),
             site,
             office,
             standing: Arc::default(),
@@ -196,7 +201,7 @@ impl Deposits {
     }
 
     /// Returns once the ledger has the written event with this id, and waits for as long as pieces get
-    /// through. A site goes without only if it has a mirror, or if the ledger will take nothing from it.
+    /// through. A site goes without only if it has a mirror, or has been removed.
     pub async fn ensure_has(&self, event: i64) -> Result<()> {
         if self.has(event) || self.site.config().mirror.is_some() {
             return Ok(());
@@ -213,16 +218,35 @@ impl Deposits {
                 break;
             }
         }
-        let is_barred = |rules: &mut tamsin_site_rules::Site| {
-            rules.is_removed() || rules.quotas_used_up().contains(&Quota::Trail)
-        };
-        if has_succeeded || self.has(event) || self.site.with_rules(is_barred).await? {
+        if has_succeeded || self.has(event) {
             return Ok(());
         }
-        Err(Error::unavailable(
-            "the ledger has yet to take the second copy of this site's audit trail",
-        )
-        .into())
+        let bars = |rules: &mut tamsin_site_rules::Site| {
+            let is_over_quota = rules.quotas_used_up().contains(&Quota::Trail);
+            (rules.is_removed(), is_over_quota)
+        };
+        match self.site.with_rules(bars).await? {
+            (true, _) => Ok(()),
+            (_, true) => self.to_the_end(move |this| this.send_ahead(event)).await,
+            _ => Err(Error::unavailable(NOT_TAKEN).into()),
+        }
+    }
+
+    /// Deposits the requests and decisions up to this event, and leaves the look-ups between them for later.
+    /// The quota for requests pays, so no look-up can cost a request its second copy, or its answer.
+    async fn send_ahead(self, event: i64) -> Result<()> {
+        let mut standing = self.standing.lock().await;
+        let found = self.compare(standing.clone()).await?;
+        let known = standing.insert(found);
+        let sent = [&self.last_id, &self.last_id_ahead].map(|id| id.load(Ordering::SeqCst));
+        let mut ahead = Standing {
+            unsent: VecDeque::new(),
+            undeposited: Undeposited::commitments_after(sent[0].max(sent[1]).min(event - 1)),
+            ..known.clone()
+        };
+        let outcome = self.send(&mut ahead).await;
+        known.deposited = ahead.deposited;
+        outcome.inspect(|()| _ = self.last_id_ahead.fetch_max(event, Ordering::SeqCst))
     }
 
     /// A deposit for a reply, for a short while, and not while deposits are refused.
@@ -291,7 +315,11 @@ impl Deposits {
 
     /// After a failure, the rest of the batch is left as `unsent`.
     async fn send_batch(&self, batch: &Batch, standing: &mut Standing) -> Result<()> {
-        let size = |standing: &Standing| standing.piece_sizes.for_batch(batch.has_requests);
+        let size = |standing: &Standing| {
+            standing
+                .piece_sizes
+                .for_batch(batch.kind != BatchKind::Routine)
+        };
         let mut may_be_recut = size(standing) == PieceSize::Small;
         standing.unsent = self.cut(batch, standing);
         while let Some(bytes) = standing.unsent.front().map(|next| next.piece.len()) {
@@ -315,10 +343,14 @@ impl Deposits {
 
     /// Sends the first of the `unsent`.
     async fn send_piece(&self, standing: &mut Standing) -> Result<()> {
-        let next = Deposit {
+        let mut next = Deposit {
             after: standing.deposited,
             ..standing.unsent[0].clone()
         };
+        // Later events may have gone ahead since it was cut.
+        if next.prefix.last_id < next.after.prefix.last_id {
+            next.prefix = next.after.prefix;
+        }
         if next.piece.len() >= PieceSize::Small.content_bytes() {
             _ = timeout(PRECEDENCE_MAX, self.precedences.write()).await;
         }
@@ -332,9 +364,9 @@ impl Deposits {
         standing.deposited = outcome?;
         standing.unsent.pop_front();
         standing.piece_sizes.note_taken(bytes, sent_at.elapsed());
-        if !is_mere_part {
-            self.last_id
-                .store(standing.deposited.prefix.last_id, Ordering::SeqCst);
+        let is_whole = !is_mere_part && standing.unsent.is_empty();
+        if let Some(last_id) = standing.undeposited.none_through().filter(|_| is_whole) {
+            self.last_id.store(last_id, Ordering::SeqCst);
         }
         Ok(())
     }
@@ -342,8 +374,10 @@ impl Deposits {
     /// The deposits that give the ledger `batch`. Only the last adds to what those before have.
     fn cut(&self, batch: &Batch, standing: &Standing) -> VecDeque<Deposit> {
         let (secret, after) = (&self.site.config().secret, standing.deposited);
-        let size = standing.piece_sizes.for_batch(batch.has_requests);
-        let pieces = seal_batch(secret, &batch.bytes, batch.has_requests, size);
+        let size = standing
+            .piece_sizes
+            .for_batch(batch.kind != BatchKind::Routine);
+        let pieces = seal_batch(secret, &batch.bytes, batch.kind, size);
         let mut deposits = VecDeque::from_iter(pieces.into_iter().map(|piece| Deposit {
             after,
             prefix: after.prefix,

@@ -6,11 +6,13 @@ use std::collections::{BTreeMap, HashSet};
 use std::sync::{Arc, Mutex};
 
 use tamsin_client::shapes::Timestamp;
+use tamsin_protocol::sealing::BatchKind;
 use tamsin_protocol::trail::TrailPrefix;
 use tokio::sync::oneshot;
 
 use crate::chronicle::Chronicle;
 use crate::database::Row;
+use crate::footprint::Weight;
 use crate::replicas::Replicas;
 use crate::writer::Task;
 use crate::{Action, Error, Office, lock};
@@ -23,9 +25,25 @@ const FORMAT: u8 = 1;
 pub struct Undeposited {
     after: i64,
     except: Arc<HashSet<i64>>,
+    /// Whether only the requests, decisions and declarations are meant.
+    goes_ahead: bool,
 }
 
 impl Undeposited {
+    /// The requests, decisions and declarations after this id, which may go ahead of the other events.
+    pub fn commitments_after(after: i64) -> Self {
+        Self {
+            after,
+            goes_ahead: true,
+            ..Self::default()
+        }
+    }
+
+    /// The id up to which the ledger lacks no event at all, if this says.
+    pub fn none_through(&self) -> Option<i64> {
+        (!self.goes_ahead).then_some(self.after)
+    }
+
     /// Whether the event with this id is among them.
     pub fn contains(&self, id: i64) -> bool {
         id > self.after && !self.except.contains(&id)
@@ -43,8 +61,8 @@ pub struct Unread {
 pub struct Batch {
     /// The events, which are not encrypted yet.
     pub bytes: Vec<u8>,
-    /// Whether any of them may count against somebody's limit.
-    pub has_requests: bool,
+    /// What the hubs are told of them.
+    pub kind: BatchKind,
     /// What the ledger has once it has them.
     pub prefix: TrailPrefix,
     /// What it then lacks.
@@ -93,7 +111,7 @@ impl Office {
                 && !replicas.has_room_for_postponed();
             Ok(is_shared.then(|| Undeposited {
                 after: prefix.last_id,
-                except: Arc::default(),
+                ..Undeposited::default()
             }))
         })
         .await
@@ -109,7 +127,11 @@ impl Office {
         let is_partial = lock(&self.register).unread.is_some();
         self.with_replicas(move |replicas| {
             replicas.write()?;
-            let Undeposited { after, except } = undeposited;
+            let Undeposited {
+                after,
+                except,
+                goes_ahead,
+            } = undeposited;
             let newest = replicas
                 .originals
                 .last()
@@ -123,24 +145,33 @@ impl Office {
                 rows = replicas.sound_rows_from(first)?;
                 last_id = rows.last().map_or(first, |row| row.id);
                 rows.retain(|row| {
-                    replicas.originals.contains(&row.id) && !except.contains(&row.id)
+                    replicas.originals.contains(&row.id)
+                        && !except.contains(&row.id)
+                        && (!goes_ahead || is_commitment(row))
                 });
             }
             // A prefix never shrinks, or an old backup could pass for having all that is deposited.
             let reached = match last_id >= prefix.last_id {
-                true if is_partial => unmatched(replicas.originals.prefix_through(last_id)),
+                true if is_partial || goes_ahead => {
+                    unmatched(replicas.originals.prefix_through(last_id))
+                }
                 true => replicas.originals.prefix_through(last_id),
                 false => prefix,
             };
             let is_news = !rows.is_empty() || reached != prefix;
             Ok(is_news.then(|| Batch {
-                has_requests: rows.iter().any(may_be_request),
+                kind: match rows.iter().any(may_be_request) {
+                    _ if goes_ahead => BatchKind::Ahead,
+                    true => BatchKind::WithRequests,
+                    false => BatchKind::Routine,
+                },
                 bytes: postcard::to_stdvec(&(FORMAT, rows)).expect("rows are plain data"),
                 prefix: reached,
                 is_last: newest <= last_id,
                 rest: Undeposited {
                     after: last_id,
                     except,
+                    goes_ahead,
                 },
             }))
         })
@@ -182,7 +213,10 @@ impl Office {
                 rebuilt.unread = register.unread;
                 *register = rebuilt;
                 let except = Arc::new(except);
-                written.map(|()| Undeposited { after: 0, except })
+                written.map(|()| Undeposited {
+                    except,
+                    ..Undeposited::default()
+                })
             }));
         };
         {
@@ -210,7 +244,11 @@ fn may_be_request(row: &Row) -> bool {
     )
 }
 
-/// A prefix that no trail has. The ledger has events that this trail lacks, so the site must go on
+fn is_commitment(row: &Row) -> bool {
+    (row.event()).is_ok_and(|event| Weight::of(event.action) == Some(Weight::Commitment))
+}
+
+/// A prefix that no trail has. The ledger and this trail each may have events that the other lacks, so the site must go on
 /// asking for the deposits at every start, until it has read them all.
 fn unmatched(prefix: TrailPrefix) -> TrailPrefix {
     TrailPrefix {

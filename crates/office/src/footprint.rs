@@ -18,7 +18,7 @@ pub enum Weight {
 
 impl Weight {
     /// Nothing for the events that no answer waits for.
-    fn of(action: Action) -> Option<Self> {
+    pub(crate) fn of(action: Action) -> Option<Self> {
         match action {
             Action::SignedIn
             | Action::SignedOut

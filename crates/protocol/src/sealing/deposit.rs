@@ -23,7 +23,26 @@ pub enum PieceSize {
     Large,
 }
 
+/// What the hubs are told of a batch.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum BatchKind {
+    /// It has no request to erase.
+    Routine,
+    /// It may have some.
+    WithRequests,
+    /// It has only requests and decisions, and goes ahead of events for which the trail's quota is used up.
+    Ahead,
+}
+
 impl Deposit {
+    /// Begins each piece of a batch that [goes ahead](BatchKind::Ahead).
+    const AHEAD: [u8; 8] = *b"ahead\0\0\0";
+
+    /// Whether the quota for requests pays for it.
+    pub fn goes_ahead(&self) -> bool {
+        self.piece.starts_with(&Self::AHEAD)
+    }
+
     /// Whether it is a long piece that adds no event by itself. No client's answer may rest on the reply to
     /// it, so that reply waits for no keeper. The one to the batch's last piece covers it.
     pub fn is_mere_part(&self) -> bool {
@@ -45,16 +64,19 @@ impl PieceSize {
 type Piece = (Digest, u32, Vec<u8>);
 
 /// Cuts a batch into pieces that each fit a [`Deposit`], and encrypts them with the site's secret.
-pub fn seal_batch(secret: &Key, batch: &[u8], has_requests: bool, size: PieceSize) -> Vec<Bytes> {
+pub fn seal_batch(secret: &Key, batch: &[u8], kind: BatchKind, size: PieceSize) -> Vec<Bytes> {
     let name = name_of(batch);
     let seal = |(content, number): (&[u8], u32)| {
         let mut plain = encode(&(name, number, content));
         plain.resize(plain.len().next_multiple_of(PADDING_BYTES), 0);
         let mut salt = Digest::of("tamsin deposit salt 1", &[secret, &plain]).0;
-        if !has_requests {
-            // The 24 bytes that remain still give each piece a key of its own.
-            salt[..Deposit::WITHOUT_REQUESTS.len()].copy_from_slice(&Deposit::WITHOUT_REQUESTS);
-        }
+        let mark = match kind {
+            BatchKind::Routine => &Deposit::WITHOUT_REQUESTS[..],
+            BatchKind::WithRequests => &[],
+            BatchKind::Ahead => &Deposit::AHEAD,
+        };
+        // The 24 bytes that remain still give each piece a key of its own.
+        salt[..mark.len()].copy_from_slice(mark);
         Bytes::from([&salt[..], &encrypt(&key(secret, &salt), &plain)].concat())
     };
     let first_number = match size {
@@ -116,7 +138,7 @@ mod tests {
     #[test]
     fn a_batch_opens_once_its_last_piece_comes() {
         let (batch, mut opener) = (vec![7; 2 * Deposit::BYTES_MAX], BatchOpener::default());
-        let mut pieces = seal_batch(&[1; 32], &batch, true, PieceSize::Large);
+        let mut pieces = seal_batch(&[1; 32], &batch, BatchKind::WithRequests, PieceSize::Large);
         let last = pieces.pop();
         assert!(opener.open(&[1; 32], pieces).is_empty());
         assert!(opener.open(&[1; 32], last) == [batch] && opener.unfinished.is_empty());
@@ -125,7 +147,7 @@ mod tests {
     #[test]
     fn a_batch_opens_only_whole_and_only_at_its_own_site() {
         let batch = b"DSR-42".repeat(Deposit::BYTES_MAX / 2);
-        let mut pieces = seal_batch(&[1; 32], &batch, false, PieceSize::Large);
+        let mut pieces = seal_batch(&[1; 32], &batch, BatchKind::Routine, PieceSize::Large);
         for piece in &pieces {
             assert!(piece.len() <= Deposit::BYTES_MAX);
             assert!(!piece.windows(6).any(|bytes| bytes == b"DSR-42"));
@@ -140,7 +162,7 @@ mod tests {
     #[test]
     fn a_batch_opens_although_it_was_first_begun_in_pieces_of_the_other_size() {
         let batch = b"DSR-42".repeat(Deposit::BYTES_MAX / 2);
-        let sealed = |size| seal_batch(&[1; 32], &batch, true, size);
+        let sealed = |size| seal_batch(&[1; 32], &batch, BatchKind::WithRequests, size);
         let (small, large) = (sealed(PieceSize::Small), sealed(PieceSize::Large));
         for (whole, begun) in [(&small, &large), (&large, &small)] {
             let pieces = whole.iter().chain(&begun[..1]).cloned();

@@ -23,7 +23,7 @@ mod sealer;
 mod tests;
 
 pub use cover::{Body, Cover, CoverChange, SealedPart, Stretch};
-pub use deposit::{BatchOpener, PieceSize, seal_batch};
+pub use deposit::{BatchKind, BatchOpener, PieceSize, seal_batch};
 use ed25519_dalek::{Signature, VerifyingKey};
 pub use identity::{Credentials, Identity, WrappedKey};
 pub use keyring::{KeyCopy, Keyring, KeyringTree};

@@ -199,6 +199,41 @@ async fn events_that_could_not_be_deposited_are_missed() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_request_has_its_second_copy_although_the_trails_quota_is_used_up() -> Result<()> {
+    let cluster = with_a_trail_over_quota(40_000).await?;
+    let (site, [first, second]) = (cluster.site(1), ids(["MRN-1", "MRN-2"]));
+    let (trail, backup) = (
+        cluster.data("site-1").join("office"),
+        cluster.scratch().join("office"),
+    );
+    let copy = |from, to| {
+        std::process::Command::new("cp")
+            .arg("-aT")
+            .args([from, to])
+            .status()
+    };
+    let first = ask(site, "DSR-1", &first).await?;
+    cluster.kill("site-1");
+    assert!(copy(&trail, &backup)?.success());
+    crash(&cluster).await?;
+    let second = ask(site, "DSR-2", &second).await?;
+    // First the trail goes back to before the second request, and then it is lost.
+    for has_backup in [true, false] {
+        cluster.kill("site-1");
+        cluster.wipe("site-1")?;
+        if has_backup {
+            std::fs::create_dir_all(&trail)?;
+            assert!(copy(&backup, &trail)?.success());
+        }
+        crash(&cluster).await?;
+        witnessed(site).await?;
+        assert_eq!(site.search("DSR-1").await?.erasures, [first]);
+        assert_eq!(site.search("DSR-2").await?.erasures, [second]);
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_deposit_that_ran_out_of_quota_goes_on_where_it_stopped() -> Result<()> {
     // Beginning again would not fit even with the eighth of a quota that a new leader may forget.
     let cluster = with_a_trail_over_quota(40_000).await?;
