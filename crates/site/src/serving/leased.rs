@@ -74,9 +74,9 @@ impl Leased {
             return None;
         }
         if self.lease.log_index < next.watermark {
-            // An erasure has ended it, and its last lease is used up.
-            _ = next_has_model;
-            return Some(self);
+            // An erasure has ended it. Its last lease is used up only if there would be no model at all,
+            // so that no fence waits for the default refusal.
+            return (!next_has_model).then_some(self);
         }
         // A hospital may have been left out because it holds a patient who is held back.
         let kept = &self.hospitals & &hospitals_in(&next.members);
