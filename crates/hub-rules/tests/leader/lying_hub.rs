@@ -75,6 +75,8 @@ fn welcome(script: &Script, shown: Configuration) -> Welcome {
         halted: false,
         lacks_added: false,
         vouched: true,
+        lacks_seals: false,
+        seals_in_halt_max: 0,
         unheard: false,
         configuration: Some(signed(shown)),
         last_erasure: 0,
@@ -280,7 +282,7 @@ fn a_site_purges_the_patients_whom_the_ledger_will_not_take_back() {
         site.receive(0, welcome, &Empty);
     };
     begin(&mut site);
-    site.recalled(site::Recalled::Receipts(Vec::new(), Vec::new()));
+    site.recalled(site::Recalled::Receipts(Vec::new(), Vec::new(), None));
     let call = site
         .take_outputs()
         .into_iter()
