@@ -2,19 +2,22 @@
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use arc_swap::ArcSwapOption;
 use tamsin_learn::Model;
 use tamsin_node::lease_clock;
 use tamsin_protocol::sealing::Members;
-use tamsin_protocol::{LogIndex, SiteId, Version};
+use tamsin_protocol::{LogIndex, Millis, SiteId, Version};
 use tokio::sync::mpsc::UnboundedSender;
 
 use crate::combining::{Combining, ServingPlan, Verdicts, among_hospitals, hospitals_in};
 use crate::error::Error;
 use crate::extent::Extent;
 use crate::input::Input;
+
+/// How long a fence waits for members that are on their way, if the site would refuse without them.
+const SUCCESSORS_PATIENCE_MS: Millis = 10_000;
 
 /// The right to answer from one version. The rules hear when it is dropped.
 pub(super) struct Lease {
@@ -59,6 +62,8 @@ pub(super) struct Leased {
     /// What it was made of. A stopgap has none.
     pub(super) source: Option<Delivery>,
     pub(super) lacks_members: bool,
+    /// When it was first found ended by an erasure.
+    pub(super) ended_at: OnceLock<Millis>,
     pub(super) lease: Arc<Lease>,
 }
 
@@ -73,18 +78,26 @@ impl Leased {
         if !can_answer(&self.model) {
             return None;
         }
-        if self.lease.log_index < next.watermark {
-            // An erasure has ended it. Its last lease is used up only if there would be no model at all,
-            // so that no fence waits for the default refusal.
-            return (!next_has_model).then_some(self);
-        }
         // A hospital may have been left out because it holds a patient who is held back.
         let kept = &self.hospitals & &hospitals_in(&next.members);
+        if self.lease.log_index < next.watermark {
+            // An erasure has ended it. Its last lease is used up only if there would be no model at all.
+            let is_handed_over = kept == self.hospitals && self.awaits_successors();
+            return (!next_has_model || is_handed_over).then_some(self);
+        }
         if kept == self.hospitals {
             return Some(self);
         }
         let rest = self.among(kept, combining.another())?;
         can_answer(&rest.model).then(|| Arc::new(rest))
+    }
+
+    /// Whether its members are handed over, and their successors have yet to take too long. The rules wait
+    /// only for members that they have installed, and do not know that a version was put off.
+    fn awaits_successors(&self) -> bool {
+        let since = *self.ended_at.get_or_init(lease_clock::now);
+        matches!(&self.model, Ok((_, extent)) if extent.handover().awaits_others)
+            && lease_clock::now() < since + SUCCESSORS_PATIENCE_MS
     }
 
     /// The same version on the same lease with only these hospitals, under a name of its own.
@@ -111,6 +124,7 @@ impl Leased {
             hospitals,
             source: self.source.clone(),
             lacks_members: true,
+            ended_at: Default::default(),
             lease: Arc::clone(&self.lease),
         })
     }

@@ -77,6 +77,7 @@ impl Delivery {
             hospitals: hospitals_in(&self.members),
             source: None,
             lacks_members: true,
+            ended_at: Default::default(),
             lease: Arc::clone(&self.lease),
         }))
     }
