@@ -265,6 +265,36 @@ def test_rot_in_the_last_commit_of_the_trails_log_hides_no_request(federation) -
     assert cases_in_trail(net.start(SITE)) == {"CASE-01", "CASE-02"}
 
 
+@pytest.mark.parametrize("name", ["heads", "configuration"])
+def test_a_backup_does_not_replace_one_that_has_heard_later_of_the_ledger(federation, shelf, name) -> None:
+    net = started(federation)
+    net.kill(SITE)
+    data = net.folder / SITE / "data"
+    files = [data / log / name for log in ("recovery-log", "office/recovery-log")]
+    earlier = files[0].read_bytes()
+    net.start(SITE).settle()
+    tamsin("lease", net.folder / SITE, "2s")
+    net.erase(SITE, ["a"], "complete")
+    net.kill(SITE)
+    newer = back_up(net, shelf, "--no-records")["trail"]
+    for file in (*files, *data.glob(f"recovery-log/{name}.spare")):
+        file.write_bytes(earlier)
+    back_up(net, shelf, "--no-records", "--keep", "1")
+    assert newer.exists()
+
+
+def test_folders_on_disks_of_their_own_are_served_audited_and_backed_up(federation, shelf) -> None:
+    net = started(federation)
+    net.kill(SITE)
+    for folder in ("office", "records", "checkpoints"):
+        (net.folder / SITE / "data" / folder / "lost+found").mkdir(0o700)
+    expect_records(net.start(SITE), 16)
+    tamsin("audit", net.folder / SITE)
+    back_up(net, shelf)
+    (net.folder / SITE / "data/records/lost+found/#12").write_text("records")
+    assert "lost+found/#12" in attempt("audit", net.folder / SITE).stdout
+
+
 def test_an_earlier_releases_backup_of_records_is_restored_beside_a_later_one(federation, shelf) -> None:
     net = started(federation)
     back_up_as_earlier_releases_did(net, shelf)

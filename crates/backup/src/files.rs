@@ -21,6 +21,7 @@ pub(crate) fn names_in(folder: &Path) -> Result<Vec<String>> {
     {
         names.push(entry.at(folder)?.file_name().display().to_string());
     }
+    names.retain(|name| name != tamsin_files::LOST_AND_FOUND);
     names.sort();
     Ok(names)
 }

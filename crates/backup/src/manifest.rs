@@ -10,7 +10,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 use tamsin_office::backup::Extent as TrailExtent;
 
-use crate::error::{Error, Result, refuse};
+use crate::error::{At, Error, Result, refuse};
 use crate::{files, layout};
 
 /// The first entry of each backup.
@@ -97,6 +97,40 @@ pub(crate) struct Extent {
     /// The length and the hash of each such file.
     files: BTreeMap<String, (u64, String)>,
     trail: Option<TrailExtent>,
+    #[serde(default)]
+    newest: Newest,
+}
+
+/// What a site's recovery logs have last heard of the ledger. They write that over what they heard before.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Newest {
+    /// The epoch and the size of the latest head.
+    head: Option<(u32, u64)>,
+    /// The hash of each configuration.
+    configurations: BTreeSet<String>,
+}
+
+impl Newest {
+    fn in_office(office: &Path) -> Result<Self> {
+        let mut newest = Self::default();
+        for name in files::files_under(office)? {
+            let file = office.join(name);
+            if file.ends_with("heads") {
+                let head = tamsin_site::backup::head_in(files::parent_of(&file)).at(&file)?;
+                newest.head = newest.head.max(head);
+            } else if file.ends_with("configuration") {
+                let hash = files::hash_of_start(&file, files::length_of(&file)?)?;
+                newest.configurations.extend(hash);
+            }
+        }
+        Ok(newest)
+    }
+
+    fn is_within(&self, office: &Path) -> Result<bool> {
+        let other = Self::in_office(office)?;
+        Ok(self.head < other.head
+            || (self.head == other.head && self.configurations.is_subset(&other.configurations)))
+    }
 }
 
 impl Extent {
@@ -112,7 +146,12 @@ impl Extent {
                 files.extend(hash.map(|hash| (name, (length, hash))));
             }
         }
-        Ok(Self { files, trail })
+        let newest = Newest::in_office(&staged.join(layout::OFFICE))?;
+        Ok(Self {
+            files,
+            trail,
+            newest,
+        })
     }
 
     /// Whether the files in `folder` have all of this, and perhaps more.
@@ -123,9 +162,7 @@ impl Extent {
             }
         }
         let office = folder.join(layout::OFFICE);
-        Ok(self
-            .trail
-            .as_ref()
-            .is_none_or(|trail| trail.is_within(&office)))
+        Ok(self.newest.is_within(&office)?
+            && (self.trail.as_ref()).is_none_or(|trail| trail.is_within(&office)))
     }
 }

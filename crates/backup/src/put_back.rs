@@ -193,9 +193,7 @@ impl Writer {
         // The hub then knows that its ledger is a copy, and may lack entries.
         tamsin_ledger::revoke_stamp(&self.folder.join(DATA))?;
         let mut present = files::names_in(&ledger)?;
-        present.retain(|name| {
-            name != DRAFT && name != "lost+found" && !name.starts_with(BEFORE_RESTORE)
-        });
+        present.retain(|name| name != DRAFT && !name.starts_with(BEFORE_RESTORE));
         let time = shelf::next_time(&[], SystemTime::now());
         let mut unused =
             (1..).map(|number| ledger.join(format!("{BEFORE_RESTORE}{time}-{number}")));

@@ -14,6 +14,9 @@ pub use rewriting::RewritingFile;
 pub const BLOCK_BYTES: u64 = 4_096;
 const PIECE_BYTES: u64 = 1 << 20;
 
+/// The folder that a file system keeps for itself at the top of each disk.
+pub const LOST_AND_FOUND: &str = "lost+found";
+
 /// Nothing, if the file or folder was not there. Any other failure stays one.
 pub fn if_present<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
     match outcome {

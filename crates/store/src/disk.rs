@@ -107,8 +107,13 @@ impl Disk for SystemDisk {
     fn list(&self, folder: &Path) -> Result<Vec<String>, Error> {
         let name =
             |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().to_string_lossy().into_owned());
+        let is_ours = |name: &io::Result<String>| {
+            !name
+                .as_ref()
+                .is_ok_and(|it| it == tamsin_files::LOST_AND_FOUND)
+        };
         fs::read_dir(folder)
-            .and_then(|entries| entries.map(name).collect())
+            .and_then(|entries| entries.map(name).filter(is_ours).collect())
             .map_err(Error::disk("list", folder))
     }
 

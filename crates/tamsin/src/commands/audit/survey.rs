@@ -7,6 +7,7 @@ use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
+use tamsin_files::LOST_AND_FOUND;
 use tamsin_site::KEPT_LOG_FILES;
 use tamsin_unlearn::{FileContent, Settings};
 use tamsin_worker::{Custody, Reading};
@@ -63,7 +64,7 @@ fn place(is_mirror: bool, path: &str) -> Place {
         ["office", folder] if is_kept_log(folder) => Place::Folder,
         ["office", folder, name] if is_kept_log(folder) && is_kept(name) => Place::Bookkeeping,
         ["records" | "office"] => Place::Folder,
-        ["lost+found"] => Place::LostAndFound,
+        [LOST_AND_FOUND] | [_, LOST_AND_FOUND] => Place::LostAndFound,
         [name] | ["office", name] if is_owner(name) => Place::Mark,
         [_, "probe"] | ["records", "give-up-unreadable"] => Place::Mark,
         ["records", _] => Place::Segment,
