@@ -99,6 +99,10 @@ pub struct History {
     /// [`Frame`](crate::Frame) keeps their rows apart from those that training reads.
     #[serde(skip)]
     pub given_up: BTreeSet<(u128, u32)>,
+    /// The stays that wait in a draft, because they may be erased ones under another id of the patient. Their
+    /// rows are kept apart likewise. Beside the hours that were given up, training depends only on this.
+    #[serde(skip)]
+    pub set_aside: BTreeSet<u128>,
     /// Whether only a release that took padded and rewritten ids has been sent the patient. No erasure
     /// may ever name the id that the records are stored under.
     #[serde(skip)]
@@ -137,13 +141,6 @@ impl History {
     pub(crate) fn has_later_labelling(&self, encounter: u128, as_of: AsOf) -> bool {
         as_of.labels_ms.is_none()
             && is_later(self.labelled_ms.get(&encounter).copied(), as_of.values_ms)
-    }
-
-    /// Whether both have the same times for all hours and dates.
-    pub fn has_times_of(&self, other: &Self) -> bool {
-        self.times == other.times
-            && self.stated == other.stated
-            && self.date_notes == other.date_notes
     }
 
     /// The stays of which anything is noted, some more than once.
@@ -186,7 +183,9 @@ impl History {
             names,
             disputes,
             given_up,
+            set_aside,
         } = self;
+        set_aside.remove(&encounter);
         given_up.retain(|&(stay, _)| stay != encounter);
         versions.retain(|&(stay, _), _| stay != encounter);
         unvouched.retain(|&(stay, _)| stay != encounter);

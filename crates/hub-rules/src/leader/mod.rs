@@ -7,6 +7,7 @@ mod cut_off_loads;
 mod gathering;
 mod meanwhile;
 mod next_entry;
+mod old_hubs;
 mod receive;
 mod reprieves;
 mod side_touch;
@@ -15,6 +16,7 @@ mod stopping;
 mod taking_calls;
 mod versions;
 mod welcome;
+mod written_off;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
@@ -76,6 +78,8 @@ pub(super) struct LeaderState {
     left_out: LeftOut,
     returning_rosters: ReturningRosters,
     due_seals: DueSeals,
+    /// The hospital whose roster an operator has asked to write off.
+    to_write_off: Option<SiteId>,
     quotas: Quotas,
     receipt_key: ReceiptKey,
     welcomes: Welcomes,
@@ -141,6 +145,7 @@ impl LeaderState {
             left_out: LeftOut::default(),
             returning_rosters: ReturningRosters::default(),
             due_seals: DueSeals::default(),
+            to_write_off: None,
             quotas: Quotas::new(settings.allowance),
             receipt_key: settings.receipt_key,
             welcomes: Welcomes::default(),
