@@ -217,8 +217,8 @@ fn is_quoted(value: &str) -> bool {
         else {
             return false;
         };
-        let is_bare = name.is_empty() && open != '{' && !inner.contains([close, ' ']);
-        is_bare || is_quoted(inner) || name.starts_with("np.") || name == "Decimal"
+        let is_bare = name.is_empty() && open != '{' && !inner.trim_end_matches(close).contains([close, ' ']);
+        is_bare || has_marks(inner.trim_start_matches(['[', '(', '{'])) || name.starts_with("np.") || name == "Decimal"
     };
     has_marks(value) || [('[', ']'), ('(', ')'), ('{', '}')].into_iter().any(is_in)
 }
@@ -320,6 +320,13 @@ mod tests {
         check("０１２ A１", Some(NotAnId::FullWidth));
         check("01\u{200b}23 M\u{fffd}1", Some(NotAnId::Garbled));
         check("0 000-00-0000 999-99-9999 -1 -99", Some(NotAnId::Filler));
+    }
+
+    #[test]
+    fn brackets_of_any_depth_are_judged() {
+        let nested = |open: &str, close: &str| open.repeat(500_000) + "1" + &close.repeat(500_000);
+        assert_eq!(NotAnId::of(&nested("[", "]")), Some(NotAnId::Quoted));
+        assert_eq!(NotAnId::of(&nested("{", "}")), None);
     }
 
     #[test]
