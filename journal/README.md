@@ -40,6 +40,10 @@ A figure is of the commit named beside it, and [the benchmarks](../docs/benchmar
 
 ### Bugs at the limits
 
+- [How does one bad entry not stop every hub for good?](decisions/applying-an-entry-before-it-is-written.md)
+- [How can a request be cut into steps without changing whom it reaches?](decisions/cutting-a-request-into-steps.md)
+- [What happens at ten times the lists that the leader can take?](decisions/ten-times-too-many-lists.md)
+- [Is any settled hospital over a point worse than its base, or than with 0718e156?](measurements/settled-accuracy-at-unequal-hospitals.md)
 - [What happens to a stay that matches an erased one under a linked id?](decisions/an-erased-stay-under-a-linked-id.md)
 - [What does a restored hub assume of its earlier self?](decisions/a-hub-that-has-moved.md)
 - [A loss that is measured](decisions/a-loss-that-is-measured.md)

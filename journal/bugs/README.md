@@ -6,6 +6,7 @@ There is one page for each bug: how it showed, its cause, the fix and its test, 
 
 These are among the [known issues](../../README.md#known-issues) and the [limits](../../docs/limits.md). Most are fixed in part, and their pages say what remains.
 
+- [A repeat at another hospital reopened the cancelled draft of a later chart](repeat_elsewhere_reopens_a_later_charts_draft.md)
 - [A copy of a site's folder without its data brings back an erased patient's standby](snapshot_or_emptied_copy_brings_back_an_erased_patients_standby.md)
 - [A restored, removed hospital never rejoins a recovered ledger](restored_removed_hospital_never_rejoins.md)
 - [An erased patient's date of birth can be guessed](erased_patients_date_of_birth_can_be_guessed.md)
@@ -31,6 +32,16 @@ These are among the [known issues](../../README.md#known-issues) and the [limits
 
 ## Fixed
 
+- [An approved chart's erasure got no addendum when another chart of its patient was approved](approved_chart_gets_no_addendum_for_a_later_one.md)
+- [A large hospital could never be audited](audit_of_a_large_hospital_never_ends.md)
+- [A cancelled draft came back after a lost ledger](cancelled_draft_returns_after_a_lost_ledger.md)
+- [A full disk held up the purge of a stay](full_disk_holds_up_the_purge_of_a_stay.md)
+- [A late holder of a returned purge gets no addendum](late_holder_of_a_returned_purge_gets_no_addendum.md)
+- [LightGBM's classifier trained on every core](lightgbm_classifier_runs_on_every_core.md)
+- [A list that its site had to split left charts which its preview had shown](list_that_its_site_splits_spares_previewed_charts.md)
+- [A previewed erasure that had crossed a number fell apart after a lost ledger](previewed_erasure_falls_apart_after_a_lost_ledger.md)
+- [A request had one copy of its line once the trail's quota was used up](request_has_one_copy_once_the_trails_quota_is_used_up.md)
+- [With 200,000 drafts, each decision took seconds](very_many_drafts_hold_up_a_decision.md)
 - [An erased stay was stored if its table preceded the merge](erased_stay_is_stored_if_its_table_precedes_the_merge.md)
 - [A successor had no limit on age, and did not say so](successor_has_no_limit_on_age_and_does_not_say_so.md)
 - [A backup lacked the membership that only the mirror had](backup_lacks_the_membership_that_only_the_mirror_has.md)
