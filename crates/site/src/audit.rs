@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tamsin_proof::audit::{Challenge, Statement};
+use tamsin_proof::audit::{Annex, Challenge, ExtractPart, SignedExtract, Statement};
 use tamsin_protocol::{Digest, Wanted};
 use tokio::sync::{Mutex, OwnedRwLockReadGuard, OwnedRwLockWriteGuard, RwLock};
 use tokio::time::sleep;
@@ -21,6 +21,8 @@ const PAUSE_MAX: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub(crate) struct LoadGate {
     lock: Arc<RwLock<()>>,
+    /// The hub keeps one extract for each site, so challenges are answered one at a time.
+    turn: Mutex<()>,
     /// Kept between two challenges, under the nonce of the first.
     pause: Mutex<Option<(Digest, OwnedRwLockWriteGuard<()>)>>,
 }
@@ -45,6 +47,7 @@ impl Site {
             (spawn_blocking(move || engine.check_checkpoints()).await)
                 .map_err(|_| Error::stopping())?;
         }
+        let _turn = self.loads.turn.lock().await;
         let mut pause = self.loads.pause.lock().await;
         let closed = match pause.take() {
             Some((_, closed)) if !pause_loads => closed,
@@ -67,12 +70,12 @@ impl Site {
             Duration::ZERO
         };
         let before = self.status_once_at_rest(patience).await?;
-        let (extract, annex) = self.proof(Wanted::Extract { nonce }).await?;
+        let first_part = self.proof(Wanted::Extract { nonce, part: 0 }).await?;
         let after = self.status().await?;
         let (layout, learner) = (after.engine.layout)
             .zip(after.engine.learner)
             .ok_or_else(|| Error::unavailable("this site has not begun to train"))?;
-        if pause_loads {
+        if let Some(closed) = pause_loads.then_some(closed) {
             *pause = Some((nonce, closed));
             let gate = Arc::clone(&self.loads);
             tokio::spawn(async move {
@@ -83,6 +86,9 @@ impl Site {
                     .take_if(|(begun_by, _)| *begun_by == nonce);
             });
         }
+        // The later parts are of the same moment as the first, so no load need wait for them.
+        drop(pause);
+        let (extract, annex) = self.rest_of_extract(nonce, first_part).await?;
         Ok(Statement {
             extract,
             annex,
@@ -93,5 +99,20 @@ impl Site {
             readings: self.custody.names_of_readings(),
             has_waiting_layout: after.engine.has_waiting_layout,
         })
+    }
+
+    async fn rest_of_extract(
+        &self,
+        nonce: Digest,
+        mut parts: ExtractPart,
+    ) -> Result<(SignedExtract, Annex), Error> {
+        let mut part = 0;
+        loop {
+            if let Some(whole) = parts.take_whole() {
+                return Ok(whole);
+            }
+            part += 1;
+            parts.extend(self.proof(Wanted::Extract { nonce, part }).await?);
+        }
     }
 }

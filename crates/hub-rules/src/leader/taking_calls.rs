@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use tamsin_protocol::{CALL_PATIENTS_MAX, Call, Event, Millis, Reply, SiteId};
+use tamsin_protocol::{CALL_PATIENTS_MAX, Call, Event, Millis, Query, Reply, SiteId};
 use tamsin_state::State;
 
 use super::LeaderState;
@@ -19,6 +19,9 @@ use crate::work::{Budget, Lane, Work, least_work, work_of_attestation};
 /// at once, and not when its time is up. A hospital's own lists count twice, so that it cannot fill the line.
 const LISTS_AHEAD_MAX: usize = 16;
 
+/// A site that was told of room for a list has this long to send it.
+const PROMISE_MS: Millis = 4_000;
+
 /// Lists and attestations wait no longer for keepers that have saved nothing for this long, since they may be down.
 const KEEPERS_WAIT_MS: Millis = 4_000;
 
@@ -27,6 +30,8 @@ const KEEPERS_WAIT_MS: Millis = 4_000;
 pub(super) struct Intake {
     clocks: Clocks,
     lookups_taken: u64,
+    /// The sites that were told of room for a list, each with how long that holds.
+    promised: Vec<(SiteId, Millis)>,
     /// Whether the last entry had much work of long calls.
     was_long: bool,
     /// Whether its attestations left no room for a long call.
@@ -100,19 +105,37 @@ impl Round {
 }
 
 impl LeaderState {
-    /// Whether `call` is a long list that could not begin in time. The rest of one that was cut always may.
-    pub(super) fn turns_away(&mut self, site: SiteId, call: &Call) -> bool {
+    /// Whether `call` is a long list that could not begin in time, or asks on behalf of one. The rest of one that
+    /// was cut always may begin, and so may one that was just promised room.
+    pub(super) fn turns_away(&mut self, now: Millis, site: SiteId, call: &Call) -> bool {
         let session = self.sessions.get_mut(&site).expect("it has called");
-        if !matches!(call, Call::Erase(orders) if orders.len() > self.budget.short_call) {
-            return false;
-        } else if let Some(others) = session.cut_lists.checked_sub(1) {
-            session.cut_lists = others;
-            return false;
+        let promised = &mut self.intake.promised;
+        promised.retain(|&(_, until)| now < until);
+        match call {
+            Call::Query(Query::RoomForList) => {}
+            Call::Erase(orders) if orders.len() > self.budget.short_call => {
+                if let Some(others) = session.cut_lists.checked_sub(1) {
+                    session.cut_lists = others;
+                    return false;
+                } else if let Some(place) = promised.iter().position(|it| it.0 == site) {
+                    promised.remove(place);
+                    return false;
+                }
+            }
+            _ => return false,
         }
         let all = self.sessions.values().chain([&self.sessions[&site]]);
         let lists = all.flat_map(|session| session.calls.erasures());
-        let work = lists.map(|waiting| waiting.work.min(self.budget.step));
-        work.sum::<Work>() >= LISTS_AHEAD_MAX * CALL_PATIENTS_MAX
+        let work: Work = lists.map(|it| it.work.min(self.budget.step)).sum();
+        let coming: usize = promised
+            .iter()
+            .map(|it| 1 + usize::from(it.0 == site))
+            .sum();
+        let is_full = work / CALL_PATIENTS_MAX + coming >= LISTS_AHEAD_MAX;
+        if !is_full && matches!(call, Call::Query(_)) {
+            promised.push((site, now + PROMISE_MS));
+        }
+        is_full
     }
 
     /// Whether lists or attestations must wait, because the keepers lack the copies of more than so many `steps`. Every
@@ -169,7 +192,10 @@ impl LeaderState {
     }
 
     /// Takes the calls that there is room for beside attestations of so much work.
-    pub(super) fn add_calls(&mut self, entry: &mut EntryBuilder, attested: Work) {
+    pub(super) fn add_calls(&mut self, entry: &mut EntryBuilder, mut attested: Work) {
+        if self.is_trusted(entry.state) {
+            attested += entry.carry_out_approved(self.budget.step.saturating_sub(attested));
+        }
         self.sessions.values_mut().for_each(|it| it.calls.rewind());
         let (mut short, mut bytes) = (Round::of(self.budget, Lane::Short), 0);
         self.take_calls(entry, &mut short, &mut bytes);
@@ -230,7 +256,7 @@ impl LeaderState {
             }
             waiting.awaits_rows = !entry.make_way_for(&waiting.call);
             if !waiting.awaits_rows {
-                let portion = measure(entry, waiting, round);
+                let portion = measure(entry, site, waiting, round);
                 if !round.wants(waiting) {
                     round.spent += self.budget.short_call;
                 } else if round.has_room_for(waiting.work) {
@@ -252,26 +278,27 @@ impl LeaderState {
         &mut self,
         entry: &mut EntryBuilder,
         site: SiteId,
-        Waiting { id, mut call, .. }: Waiting,
+        Waiting { id, call, .. }: Waiting,
         portion: Option<Portion>,
     ) {
         let session = self.sessions.get_mut(&site).expect("it had a call");
         let link = session.link;
-        if let (Call::Erase(orders), Some(portion)) = (&mut call, &portion) {
-            session.cut_lists += usize::from(orders.len() - portion.first > self.budget.short_call);
-            portion.cut(orders);
-        }
         if entry.state.is_halted() {
             self.left_out.hear_call(site, &call);
             entry.is_all_given_back = self.left_out.has_all_back(entry.state);
         }
-        let mut reply = match entry.join_before(&mut self.quotas, session.incarnation, &call) {
-            true => entry.call(&mut self.quotas, site, id, call),
-            false => DeferredReply::Reply(id, crate::entry_builder::over_quota()),
+        let has_joined = entry.join_before(&mut self.quotas, session.incarnation, &call);
+        let reply = match (&call, portion) {
+            _ if !has_joined => DeferredReply::Reply(id, crate::entry_builder::over_quota()),
+            (Call::Erase(orders), Some(portion))
+                if entry.permit(&self.quotas, site, &call).is_ok() =>
+            {
+                let parts @ (_, rest) = orders.split_at(portion.orders);
+                session.cut_lists += usize::from(rest.len() > self.budget.short_call);
+                entry.take_orders(&mut self.quotas, site, id, parts)
+            }
+            _ => entry.call(&mut self.quotas, site, id, call),
         };
-        if let (DeferredReply::Statuses(_, asked), Some(portion)) = (&mut reply, portion) {
-            asked.truncate(portion.first);
-        }
         for site in entry.trails_ahead.drain(..) {
             self.evidence.note_trail_ahead(entry.state, site);
         }
@@ -287,7 +314,7 @@ impl LeaderState {
     pub(super) fn add_lookups(&mut self, entry: &mut EntryBuilder) {
         for session in self.sessions.values_mut() {
             while let Some(id) = session.calls.pop_stale_lookup(entry.now) {
-                let busy = Reply::Unavailable("the hub is overloaded".into());
+                let busy = Reply::overloaded();
                 self.deferred
                     .push((session.link, DeferredReply::Reply(id, busy)));
             }
@@ -317,7 +344,12 @@ impl LeaderState {
 }
 
 /// Reads the rows of a call, and notes how much work it is. Of a list, returns what a step can take in `round`.
-fn measure(entry: &EntryBuilder, waiting: &mut Waiting, round: &Round) -> Option<Portion> {
+fn measure(
+    entry: &EntryBuilder,
+    site: SiteId,
+    waiting: &mut Waiting,
+    round: &Round,
+) -> Option<Portion> {
     let (budget, mut portion) = (round.budget, None);
     waiting.work = match &waiting.call {
         // It is refused unread.
@@ -327,10 +359,9 @@ fn measure(entry: &EntryBuilder, waiting: &mut Waiting, round: &Round) -> Option
                 Lane::Short => budget.short_call,
                 _ => budget.step,
             };
-            let portion =
-                portion.insert(entry.portion_of(orders, limit, round.lane != Lane::Short));
+            let portion = portion.insert(entry.portion_of(site, orders, limit));
             // A list that is cut is long, whatever its first portion is.
-            portion.work.max(match portion.first < orders.len() {
+            portion.work.max(match portion.orders < orders.len() {
                 true => budget.short_call + 1,
                 false => waiting.least_work.min(limit),
             })

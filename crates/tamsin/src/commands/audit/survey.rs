@@ -7,6 +7,7 @@ use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
+use tamsin_files::LOST_AND_FOUND;
 use tamsin_site::KEPT_LOG_FILES;
 use tamsin_unlearn::{FileContent, Settings};
 use tamsin_worker::{Custody, Reading};
@@ -29,8 +30,8 @@ enum Place {
     Segment,
     Checkpoint,
     Label,
-    /// The mark of a folder's owner, of a waiting erasure or of an operator's consent, or the byte with
-    /// which a failing disk is tested.
+    /// The mark of a folder's owner, of a waiting erasure or of an operator's consent, the byte with
+    /// which a failing disk is tested, or the empty file that keeps room for purges.
     Mark,
     Bookkeeping,
     /// The file system's own folder, which only root may list.
@@ -63,9 +64,9 @@ fn place(is_mirror: bool, path: &str) -> Place {
         ["office", folder] if is_kept_log(folder) => Place::Folder,
         ["office", folder, name] if is_kept_log(folder) && is_kept(name) => Place::Bookkeeping,
         ["records" | "office"] => Place::Folder,
-        ["lost+found"] => Place::LostAndFound,
+        [LOST_AND_FOUND] | [_, LOST_AND_FOUND] => Place::LostAndFound,
         [name] | ["office", name] if is_owner(name) => Place::Mark,
-        [_, "probe"] | ["records", "give-up-unreadable"] => Place::Mark,
+        [_, "probe"] | ["records-reserve"] | ["records", "give-up-unreadable"] => Place::Mark,
         ["records", _] => Place::Segment,
         ["office", name] if is_trail(name) => Place::Bookkeeping,
         ["office", name] if is_membership(name) => Place::Bookkeeping,
