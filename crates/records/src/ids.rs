@@ -217,8 +217,12 @@ fn is_quoted(value: &str) -> bool {
         else {
             return false;
         };
-        let is_bare = name.is_empty() && open != '{' && !inner.trim_end_matches(close).contains([close, ' ']);
-        is_bare || has_marks(inner.trim_start_matches(['[', '(', '{'])) || name.starts_with("np.") || name == "Decimal"
+        let is_bare =
+            name.is_empty() && open != '{' && !inner.trim_end_matches(close).contains([close, ' ']);
+        is_bare
+            || has_marks(inner.trim_start_matches(['[', '(', '{']))
+            || name.starts_with("np.")
+            || name == "Decimal"
     };
     has_marks(value) || [('[', ']'), ('(', ')'), ('{', '}')].into_iter().any(is_in)
 }

@@ -172,7 +172,9 @@ mod tests {
 
     #[test]
     fn a_piece_hides_how_long_a_name_is() {
-        let size = |name: &[u8]| seal_batch(&[1; 32], name, true, PieceSize::Small)[0].len();
+        let size = |name: &[u8]| {
+            seal_batch(&[1; 32], name, BatchKind::WithRequests, PieceSize::Small)[0].len()
+        };
         assert_eq!(size(b"ann"), size(b"bartholomew"));
     }
 }

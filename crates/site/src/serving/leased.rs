@@ -82,7 +82,8 @@ impl Leased {
         let kept = &self.hospitals & &hospitals_in(&next.members);
         if self.lease.log_index < next.watermark {
             // An erasure has ended it. Its last lease is used up only if there would be no model at all.
-            let is_handed_over = kept == self.hospitals && self.awaits_successors();
+            let until = self.ended_at.get_or_init(lease_clock::now) + SUCCESSORS_PATIENCE_MS;
+            let is_handed_over = kept == self.hospitals && lease_clock::now() < until;
             return (!next_has_model || is_handed_over).then_some(self);
         }
         if kept == self.hospitals {
@@ -90,14 +91,6 @@ impl Leased {
         }
         let rest = self.among(kept, combining.another())?;
         can_answer(&rest.model).then(|| Arc::new(rest))
-    }
-
-    /// Whether its members are handed over, and their successors have yet to take too long. The rules wait
-    /// only for members that they have installed, and do not know that a version was put off.
-    fn awaits_successors(&self) -> bool {
-        let since = *self.ended_at.get_or_init(lease_clock::now);
-        matches!(&self.model, Ok((_, extent)) if extent.handover().awaits_others)
-            && lease_clock::now() < since + SUCCESSORS_PATIENCE_MS
     }
 
     /// The same version on the same lease with only these hospitals, under a name of its own.
