@@ -171,7 +171,6 @@ impl Serving {
             version,
             hospitals: hospitals_in(&delivery.members),
             lacks_members,
-            ended_at: Default::default(),
             lease: Arc::clone(&delivery.lease),
             source: Some(delivery),
         })));

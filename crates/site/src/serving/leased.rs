@@ -2,22 +2,19 @@
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, Mutex};
 
 use arc_swap::ArcSwapOption;
 use tamsin_learn::Model;
 use tamsin_node::lease_clock;
 use tamsin_protocol::sealing::Members;
-use tamsin_protocol::{LogIndex, Millis, SiteId, Version};
+use tamsin_protocol::{LogIndex, SiteId, Version};
 use tokio::sync::mpsc::UnboundedSender;
 
 use crate::combining::{Combining, ServingPlan, Verdicts, among_hospitals, hospitals_in};
 use crate::error::Error;
 use crate::extent::Extent;
 use crate::input::Input;
-
-/// How long a fence waits for members that are on their way, if the site would refuse without them.
-const SUCCESSORS_PATIENCE_MS: Millis = 10_000;
 
 /// The right to answer from one version. The rules hear when it is dropped.
 pub(super) struct Lease {
@@ -62,8 +59,6 @@ pub(super) struct Leased {
     /// What it was made of. A stopgap has none.
     pub(super) source: Option<Delivery>,
     pub(super) lacks_members: bool,
-    /// When it was first found ended by an erasure.
-    pub(super) ended_at: OnceLock<Millis>,
     pub(super) lease: Arc<Lease>,
 }
 
@@ -78,14 +73,13 @@ impl Leased {
         if !can_answer(&self.model) {
             return None;
         }
+        if self.lease.log_index < next.watermark {
+            // An erasure has ended it. Its last lease is used up only if there would be no model at all,
+            // so that no fence waits for the default refusal.
+            return (!next_has_model).then_some(self);
+        }
         // A hospital may have been left out because it holds a patient who is held back.
         let kept = &self.hospitals & &hospitals_in(&next.members);
-        if self.lease.log_index < next.watermark {
-            // An erasure has ended it. Its last lease is used up only if there would be no model at all.
-            let until = self.ended_at.get_or_init(lease_clock::now) + SUCCESSORS_PATIENCE_MS;
-            let is_handed_over = kept == self.hospitals && lease_clock::now() < until;
-            return (!next_has_model || is_handed_over).then_some(self);
-        }
         if kept == self.hospitals {
             return Some(self);
         }
@@ -117,7 +111,6 @@ impl Leased {
             hospitals,
             source: self.source.clone(),
             lacks_members: true,
-            ended_at: Default::default(),
             lease: Arc::clone(&self.lease),
         })
     }

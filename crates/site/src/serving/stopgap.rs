@@ -77,7 +77,6 @@ impl Delivery {
             hospitals: hospitals_in(&self.members),
             source: None,
             lacks_members: true,
-            ended_at: Default::default(),
             lease: Arc::clone(&self.lease),
         }))
     }

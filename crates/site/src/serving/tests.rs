@@ -54,7 +54,6 @@ fn serve(
         hospitals: BTreeSet::new(),
         source: None,
         lacks_members: false,
-        ended_at: Default::default(),
         lease,
     })));
     serving.watermark.store(watermark, Ordering::SeqCst);
