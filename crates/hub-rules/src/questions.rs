@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use tamsin_protocol::{
-    Author, ErasureOrder, LinkState, ListMark, Occasion, PairRemark, PatientLink, Pseudonym,
-    Relation, Remark, Reply, encoded_bytes,
+    Author, ErasureOrder, LinkState, ListMark, Occasion, PairRemark, PatientLink, Position,
+    Pseudonym, Relation, Remark, Reply, encoded_bytes,
 };
 use tamsin_state::{Rivals, ends};
 
@@ -20,6 +20,8 @@ const LATE_DRAFTS_BYTES_MAX: usize = 4 << 20;
 
 /// No more cases than this are noted for one number.
 const CASES_MAX: usize = 64;
+/// A list that names more erased identifiers than this under a new case, as a nightly job's may, costs no row for each.
+const NAMED_AGAIN_MAX: usize = 64;
 
 impl EntryBuilder<'_> {
     /// Every chart that has ever had `number`.
@@ -192,38 +194,54 @@ impl EntryBuilder<'_> {
 
     /// Whether `order` repeats an earlier request, at its own site or at another.
     pub(super) fn is_repeat(&self, order: &ErasureOrder) -> bool {
-        let Occasion { case, is_repeat } = order.occasion;
-        is_repeat || case.is_some_and(|case| self.links.cases_of(order.pseudonym).contains(&case))
+        let Occasion {
+            case, is_repeat, ..
+        } = order.occasion;
+        let is_known = |case| {
+            self.state.first_case_of(order.pseudonym) == Some(case)
+                || self.links.cases_of(order.pseudonym).contains(&case)
+        };
+        is_repeat || case.is_some_and(is_known)
     }
 
-    /// Notes the case of each request for a number that has left a chart, whose draft an officer may cancel.
-    pub(super) fn note_cases(&mut self, orders: &[ErasureOrder]) {
-        if !self.links.may_have_numbers() {
-            return;
-        }
+    /// Notes the case of each request for a number that has left a chart, whose draft an officer may cancel. A chart may
+    /// also come later, so the same goes for a few orders that are `named_again`. The first case is kept anyway.
+    pub(super) fn note_cases<'o>(
+        &mut self,
+        orders: &'o [ErasureOrder],
+        named_again: impl ExactSizeIterator<Item = &'o ErasureOrder>,
+    ) {
+        let has_left_a_chart = |order: &&ErasureOrder| {
+            let number = order.pseudonym;
+            let parted = self.state.links().parted_from(number);
+            (self.links.neighbours(number).chain(parted))
+                .any(|id| !self.is_erased(id) && self.links.said_of(number, id).is_empty())
+        };
+        let with_case =
+            |order: &&ErasureOrder| order.occasion.case.is_some() && !order.pseudonym.is_stay();
+        let beside_charts = orders.iter().filter(|_| self.links.may_have_numbers());
+        let are_few = named_again.len() <= NAMED_AGAIN_MAX;
+        let due = (beside_charts.filter(with_case).filter(has_left_a_chart))
+            .chain(named_again.filter(|_| are_few).filter(with_case));
         let remark = |order: &ErasureOrder| {
             let (number, case) = (order.pseudonym, order.occasion.case?);
-            let mut others = self
-                .links
-                .neighbours(number)
-                .chain(self.state.links().parted_from(number));
-            others.find(|&id| !self.is_erased(id) && self.links.said_of(number, id).is_empty())?;
             let (ends, remark) = ([number; 2], Remark::Asked { case });
             (self.is_erased(number) && self.links.cases_of(number).len() < CASES_MAX)
                 .then_some(PairRemark { ends, remark })
         };
-        let remarks = Vec::from_iter(orders.iter().filter_map(remark));
+        let remarks = Vec::from_iter(due.filter_map(remark));
         self.restore_links(remarks, Vec::new());
     }
 
     /// Somebody makes a new request for a number that is erased already, perhaps at another patient's request. A chart
     /// whose draft was cancelled is not that patient's, but may well be this one's, so its draft opens
-    /// again. A chart that has lost the number is asked about only the first time.
+    /// again. A chart that has lost the number is asked about only the first time. No cancellation after `until` is undone.
     pub(super) fn reopen_drafts_of(
         &mut self,
         author: Author,
         number: Pseudonym,
         is_first_time: bool,
+        until: Option<Position>,
     ) {
         // The approval has marked the number as asked for, so only a second remark can show this request.
         if let Some(ends) = self.state.late_copy_of(&self.links, number) {
@@ -239,6 +257,7 @@ impl EntryBuilder<'_> {
         let linked = self.cancelled_links_of(number);
         let cancelled = carried.filter(is_cancelled).chain(linked);
         let cancelled = cancelled.filter(|word| !self.is_erased(word.other_end(number).pseudonym));
+        let cancelled = cancelled.filter(|word| until.is_none_or(|it| word.position.precedes(it)));
         let cancelled = cancelled.unique_by(|word| word.ends).collect_vec();
         let mut words = Vec::new();
         for word in cancelled {

@@ -394,6 +394,15 @@ pub enum Event {
     /// Erasures stop waiting for the roster of this removed hospital, and name it as unsure until it gives that back.
     /// This is of the fourth vocabulary.
     WriteOff { site: SiteId },
+    /// The list whose orders precede this goes on. This is of the fourth vocabulary.
+    ListStep(crate::ListStep),
+    /// What is left of the approvals whose orders precede this. This is of the fourth vocabulary.
+    Approved(Vec<crate::ApprovedOrder>),
+    /// The requests at this position have this [case](crate::Occasion::case). This is of the fourth vocabulary.
+    Case(crate::Position, crate::Tag),
+    /// The keepers are to get the era's accounts of these erasures ahead of their batches, if they are open. This is
+    /// of the fourth vocabulary.
+    RestateAhead(Vec<Pseudonym>),
 }
 
 /// The terms on which a federation starts.

@@ -327,13 +327,14 @@ impl Call {
     /// How many patients or links it names, which [`CALL_PATIENTS_MAX`] limits.
     pub fn pseudonyms(&self) -> usize {
         match self {
-            Self::Erase(orders) => orders.iter().map(ErasureOrder::identifiers).sum(),
+            Self::Erase(orders) => crate::cut_requests::patients_in(orders),
             Self::Enrol { pseudonyms, .. }
             | Self::Unenrol { pseudonyms, .. }
             | Self::RestoreRoster { pseudonyms, .. }
             | Self::Query(
                 Query::Erasures { pseudonyms, .. }
                 | Query::Preview(pseudonyms)
+                | Query::PreviewInList(_, pseudonyms)
                 | Query::PreviewApprovals(pseudonyms),
             )
             | Self::CheckLoad(pseudonyms)
@@ -414,6 +415,11 @@ impl Reply {
                       entries, so a restored hub could lose them; `tamsin status` names those \
                       keepers; send this again once more of their sites are running";
         Self::Unavailable(reason.into())
+    }
+
+    /// The refusal of a call that would have to wait too long.
+    pub fn overloaded() -> Self {
+        Self::Unavailable("the hub is overloaded".into())
     }
 
     /// What a client hears of an identifier that is [held back](Self::HeldBack).
@@ -581,7 +587,7 @@ pub struct Welcome {
     /// Whether the site has put off giving back seals in a recovery, and has not given the last of them since.
     /// A patient who is listed without one may then have had confirmed records.
     pub lacks_seals: bool,
-    /// If the ledger is halted, a site that has more seals than this to give back puts them off.
+    /// If the ledger is halted, a site gives back no more seals than this, and puts off the rest.
     pub seals_in_halt_max: usize,
     /// Whether it lacks the site's word only because it has not heard the site since a cold start.
     pub unheard: bool,

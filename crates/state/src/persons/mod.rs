@@ -1,6 +1,7 @@
 //! The links between identifiers, and the drafts and charts that wait for a decision.
 
 mod carriers;
+pub(crate) mod cut_requests;
 pub(crate) mod links;
 pub(crate) mod long_requests;
 pub(crate) mod pair;
@@ -11,9 +12,12 @@ use std::collections::BTreeSet;
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
-use tamsin_protocol::{LinkState, LogIndex, LongRequest, PatientLink, Position, Pseudonym, SiteId};
+use tamsin_protocol::{
+    LinkState, LogIndex, LongRequest, PatientLink, Position, Pseudonym, SiteId, Tag,
+};
 use tamsin_tables::{Map, tables};
 
+use self::cut_requests::CutRequests;
 use self::links::Links;
 use self::long_requests::LongRequests;
 use self::position_times::PositionTimes;
@@ -23,6 +27,9 @@ use self::waiting_charts::SetAside;
 pub(crate) struct Persons {
     pub(crate) links: Links,
     pub(crate) long_requests: LongRequests,
+    pub(crate) cut_requests: CutRequests,
+    /// The case of the requests at each position, if they have one.
+    pub(crate) cases: Map<Position, Tag, { 1 << 10 }>,
     /// The links that wait in drafts, by site, position and ends.
     pub(crate) drafts: Map<(SiteId, Position, [Pseudonym; 2]), ()>,
     /// The id of every draft that has ever waited, and whether the first vocabulary has seen it decided.
@@ -42,7 +49,7 @@ pub(crate) struct Persons {
     last_position: Position,
 }
 
-tables!(Persons: links, long_requests, drafts, draft_ids, set_aside, position_times);
+tables!(Persons: links, long_requests, cases, drafts, draft_ids, set_aside, position_times);
 
 impl Persons {
     pub(crate) fn note_position(&mut self, position: Position) {
