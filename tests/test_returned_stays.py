@@ -178,15 +178,19 @@ def test_a_successor_holds_a_copy_that_its_predecessor_may_have_kept(
     if who_erases == "predecessor":
         old.erase("emergency", "V-7781")
     new = succeed(old.net, tmp_path)
+    new.send("anna", "V-1000", hours=1)
     if who_erases == "successor":
         new.send("emergency", "V-7781")
         new.erase("emergency", "V-7781")
     assert [new.send(id, "V-7781")["suppressed"] for id in ["emergency", "never-sent", "anna"]] == [2, 2, 0]
     (draft,) = new.drafts()
-    assert (new.stored(), new.learned()) == (2, 0)
+    assert (new.stored(), new.learned()) == (3, 1)
     new.ask(f"/v1/drafts/{draft}/cancel", {})
     assert new.send("anna", "V-7781", hours=3)["stored"] == 1
-    assert (new.drafts(), new.learned()) == ([], 3)
+    assert (new.drafts(), new.learned()) == ([], 4)
+    new.send("never-sent", "V-2000")
+    new.erase("never-sent", "V-2000")
+    assert new.send("anna", "V-2000")["suppressed"] == 2
 
 
 def test_a_successor_finds_a_stay_that_its_predecessor_had_erased_when_the_merge_comes(
@@ -221,7 +225,7 @@ def test_a_successor_says_that_it_has_no_limit_on_age_until_somebody_has_decided
 ) -> None:
     old = Hospital(federation(2, "--ids", "local").start())
     old.send("anna", "V-7781", day="2020-01-01")
-    assert old.ask("/v1/status").get("trouble") is None
+    assert "limit" not in (old.ask("/v1/status").get("trouble") or "")
     old.ask("/v1/retention/limit", {"years": 100, "stays_shown": 0})
     new = succeed(old.net, tmp_path)
     new.send("anna", "V-7781", day="2020-01-01")

@@ -36,9 +36,13 @@ Looking from the erased stays' side would have meant asking about every patient 
 Only the last was built. The frame itself says which stays are set aside, so a start trains on none. The drafts are the truth, and each start and each load brings the frames in line with them.
 Like any correction, setting aside has no fence. The approval is an ordinary erasure, and has one.
 
+## When a successor is in doubt
+
+The ledger says whom the old site holds, but not which of their stays. So a successor is in doubt if the old site has had both ids, whichever of the two sites erased the stay.
+At first its own erasure left it in doubt only until it had any record of the other id. That still dropped the right copy of a patient whose stays came in several tables.
+To doubt whenever the old site has the copy's patient would store every erased stay of a new emergency number again, for as long as the successor lives.
+
 ## What is left
 
 A successor or an upgraded site [misses a copy](../../tests/known_bugs/stays/inherited_erased_stay_returns_in_other_capitals_before_the_merge.py) whose id is short or spelt otherwise, and one that was stored before the upgrade. Trying the usual spellings would make the search 60 times as long.
 The next load of such a copy has its id, finds the erased stay, and opens the draft. It cannot tell a copy that an earlier release's erasure had spared, so that gets a draft too, once.
-
-A successor that erases a stay itself suppresses the copy under a linked id as soon as it has any record of that id. If it had been sent only some of that patient's stays, the old site may have the only copy.

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use tamsin_protocol::Pseudonym;
 use tamsin_records::{Encounter, PatientId, Stay};
-use tamsin_unlearn::{ErasedNamesake, LoadMode, Secret};
+use tamsin_unlearn::{LoadMode, Secret};
 
 use crate::systems::Systems;
 use crate::work::read_records;
@@ -68,16 +68,12 @@ impl Site {
         if erased.iter().all(Option::is_none) {
             return Ok(bars);
         }
-        // This site's own erasure has spared what it had of the patient, unless it was yet to be sent them.
-        let may_be_kept = |patient: Pseudonym, erased: &ErasedNamesake| {
-            (erased.patient != patient && !erased.is_known)
-                && (erased.is_predecessors || self.engine.holding(patient).is_none())
-        };
         let matches = || zip(patients, &erased).enumerate();
         let matches = || matches().filter_map(|(place, (&id, it))| Some((place, id, (*it)?)));
-        let doubted = matches().filter(|(_, patient, erased)| may_be_kept(*patient, erased));
-        let doubted = BTreeSet::from_iter(doubted.map(|(_, patient, _)| patient));
-        let inherited = self.held_by_predecessors(doubted).await?;
+        // A predecessor can have kept the other of two copies only if it has had both ids.
+        let linked = matches().filter(|(_, patient, it)| it.patient != *patient && !it.is_known);
+        let ids = linked.flat_map(|(_, patient, erased)| [patient, erased.patient]);
+        let inherited = self.held_by_predecessors(ids.collect()).await?;
         let missing = match matches().any(|(.., erased)| !erased.is_known) {
             true => self.missing().await?,
             false => BTreeSet::new(),
@@ -86,7 +82,11 @@ impl Site {
         for (place, patient, erased) in matches() {
             let (stay, id) = (&stays[place], erased.copy);
             let has_had = erased.is_known || self.engine.is_stay_aside(id).is_some();
-            if !has_had && inherited.contains(&patient) && may_be_kept(patient, &erased) {
+            let may_be_kept = erased.patient != patient
+                && [patient, erased.patient]
+                    .iter()
+                    .all(|id| inherited.contains(id));
+            if !has_had && may_be_kept {
                 self.engine.set_stays_aside([(id, true)]);
             } else if !has_had {
                 match missing.contains(&patient) {

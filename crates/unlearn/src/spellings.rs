@@ -75,19 +75,18 @@ impl Resources {
     }
 
     /// Under whom the encounter `id` is erased in a way that [`StayKeys`] does not know of: by a hospital that
-    /// this one succeeds, under one of the patient's `other_ids`, or with other capitals or zeros. Also says
-    /// whether only such a hospital has erased it there.
+    /// this one succeeds, under one of the patient's `other_ids`, or with other capitals or zeros.
     pub fn erased_otherwise(
         &self,
         patient: Pseudonym,
         other_ids: &[Pseudonym],
         id: &str,
-    ) -> Option<(Pseudonym, bool)> {
+    ) -> Option<Pseudonym> {
         let encounter = Encounter::of(id);
-        let erased_under = |&holder: &Pseudonym| {
+        let is_erased_under = |&holder: &Pseudonym| {
             let erased = self.store.erased_stays_of(holder);
             if erased.is_empty() {
-                return None;
+                return false;
             }
             let is_erased = |secret: &Secret, spelling: &str| {
                 erased.contains(&holder.stay(secret.encounter(holder, spelling)))
@@ -105,14 +104,14 @@ impl Resources {
                     || is_erased_rewritten(secret)
                     || encounter.paddings().any(|other| is_erased(secret, &other))
             };
-            let is_own = match holder == patient {
-                true => is_erased_rewritten(&self.secret),
-                false => is_erased_at_all(&self.secret),
-            };
-            (is_own || self.former_secrets.iter().any(is_erased_at_all))
-                .then_some((holder, !is_own))
+            self.former_secrets.iter().any(is_erased_at_all)
+                || match holder == patient {
+                    true => is_erased_rewritten(&self.secret),
+                    false => is_erased_at_all(&self.secret),
+                }
         };
-        [patient].iter().chain(other_ids).find_map(erased_under)
+        let mut holders = [patient].into_iter().chain(other_ids.iter().copied());
+        holders.find(is_erased_under)
     }
 }
 

@@ -119,8 +119,6 @@ pub struct NamedStay {
 pub struct ErasedNamesake {
     /// Under which of the person's ids it was erased.
     pub patient: Pseudonym,
-    /// Whether a hospital erased it that this one succeeds.
-    pub is_predecessors: bool,
     /// The id that the named stay has, or would have once it is stored.
     pub copy: Pseudonym,
     /// Whether the site has that copy, or has erased it too.
@@ -141,11 +139,10 @@ impl ErasedNamesake {
         let names = concerned.map(|(stay, _)| (stay.patient, stay.encounter.as_str()));
         let mut copies = StoredStay::find(resources, names)?.into_iter();
         let describe = |(stay, erased): (&NamedStay, Option<_>)| {
-            let (patient, is_predecessors) = erased?;
+            let patient = erased?;
             let known = copies.next()?.first().map(|copy| copy.id);
             Some(Self {
                 patient,
-                is_predecessors,
                 copy: known.unwrap_or_else(|| resources.new_stay(stay.patient, &stay.encounter)),
                 is_known: known.is_some(),
             })
