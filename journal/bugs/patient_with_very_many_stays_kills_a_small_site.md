@@ -12,13 +12,16 @@
 |---|---|
 | none | 326 |
 | The last loads of a stay's hours are a list, and no map of 750 bytes at least. | 247 |
-| A load compares digests of the history, and keeps no copy. A search for stays decodes no rows, and takes turns with loads. | 219 |
+| A load compares digests of the history, and keeps no copy. A search for stays decodes no rows. | 219 |
 | The notes are not decoded twice, long maps are packed, and the rows' hashes are dropped before the frame is made. | 215 |
 
 The last step gained less than a heap profile had promised, since the allocator keeps what large buffers have freed.
+
+The script then passed, but only just. At 240,000 stays the site took 569 MiB, and 746 MiB if the table had stated its time, because the base subtracted the patient while the load decoded them too.
+Those two now take turns at frames of over 8 MiB, and a frame's notes are not copied once they are encoded. That left 461 and 544 MiB.
 
 **What else was weighed.** A limit on a patient's stays would refuse tables that load today, and would not help a site that has such a patient already.
 
 **The test.** [The script](../../tests/known_bugs/fixed/overload/patient_with_very_many_stays_kills_a_small_site.py), which runs [on demand](../../tests/known_bugs/README.md).
 
-**The cost, and what is left.** Each load encodes a patient's history once more, in place of copying it. A stay still takes about 2 kB while its patient is changed.
+**The cost, and what is left.** Each load encodes a patient's history once more, in place of copying it. A subtraction of such a patient can wait for a load of one. A stay still takes up to 2 kB while its patient is changed.

@@ -55,8 +55,8 @@ pub struct Frame {
     pub summary: Summary,
     /// Names the format of the notes. Compaction moves a frame in the format that it has.
     magic: [u8; 4],
-    /// The [`Notes`], encoded.
-    pub(crate) notes: Arc<[u8]>,
+    /// The [`Notes`], encoded. The box spares a copy of what may be tens of megabytes.
+    pub(crate) notes: Arc<Box<[u8]>>,
     body: Arc<[u8]>,
 }
 
@@ -94,7 +94,7 @@ impl Frame {
             sequence,
             summary,
             magic,
-            notes: notes.into(),
+            notes: Arc::new(notes.into()),
             body: body.into(),
         }
     }
@@ -218,7 +218,7 @@ impl Frame {
             sequence,
             summary,
             magic,
-            notes: notes.into(),
+            notes: Arc::new(notes.into()),
             body: body.into(),
         };
         (frame.length_bytes() <= bytes.len()).then_some(frame)

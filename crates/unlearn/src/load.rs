@@ -361,10 +361,9 @@ impl Loader {
         }
     }
 
-    /// Runs `work` once the portion that is under way, if any, is in the index, and before the next.
-    pub fn between_portions<T>(&self, work: impl FnOnce() -> T) -> T {
-        let _turn = self.turn.lock();
-        work()
+    /// Returns once the portion that is under way, if any, is in the index.
+    pub fn await_portion(&self) {
+        drop(self.turn.lock());
     }
 
     pub fn load(
@@ -427,6 +426,7 @@ impl Loader {
         mode: LoadMode,
         as_of: AsOf,
     ) -> Result<Option<Merged>, Error> {
+        let _turn = resources.turn_to_decode([resources.frame_bytes(patient.pseudonym)]);
         let merge = |reading: &Reading| self.merge_with(resources, patient, reading, mode, as_of);
         let usual = Reading {
             new_ids: NewIds::Bare,

@@ -3,13 +3,16 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, MutexGuard, RwLock};
 use tamsin_protocol::{Holding, Pseudonym, SiteId};
 use tamsin_store::{RunsSinceBoot, Secret, Store};
 
 use crate::aliases::NamedAliases;
 use crate::checkpoint::store::CheckpointStore;
 use crate::stays_aside::StaysAside;
+
+/// A frame this long can take ten times as much memory once it is decoded.
+const LONG_FRAME_BYTES: usize = 8 << 20;
 
 /// What all of an engine's threads work with.
 pub(crate) struct Resources {
@@ -27,6 +30,8 @@ pub(crate) struct Resources {
     pub checkpoint_store: Arc<CheckpointStore>,
     pub threads: usize,
     pub rows_trained: AtomicU64,
+    /// See [`Self::turn_to_decode`].
+    pub long_frames: Mutex<()>,
 }
 
 impl Resources {
@@ -75,6 +80,23 @@ impl Resources {
     pub fn records(&self, pseudonym: Pseudonym) -> u32 {
         let entry = self.store.index.read().intact(pseudonym);
         entry.map_or(0, |entry| entry.summary.rows_held)
+    }
+
+    /// Hold this while frames of these lengths are decoded. A load and a subtraction then take turns at the long ones.
+    pub fn turn_to_decode(
+        &self,
+        lengths_bytes: impl IntoIterator<Item = usize>,
+    ) -> Option<MutexGuard<'_, ()>> {
+        let is_long = lengths_bytes
+            .into_iter()
+            .any(|length| length >= LONG_FRAME_BYTES);
+        is_long.then(|| self.long_frames.lock())
+    }
+
+    /// The length of the patient's present frame.
+    pub fn frame_bytes(&self, pseudonym: Pseudonym) -> usize {
+        let index = self.store.index.read();
+        (index.entries.get(&pseudonym)).map_or(0, |entry| entry.extent.length as usize)
     }
 
     pub fn count_trained(&self, rows: u64) {

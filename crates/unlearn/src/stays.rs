@@ -76,6 +76,13 @@ impl StoredStay {
 }
 
 impl Resources {
+    fn stays_left_of(&self, stays: &BTreeSet<Pseudonym>) -> BTreeSet<Pseudonym> {
+        let patients = |&stay: &Pseudonym| self.store.index.read().patients_of_stay(stay);
+        let patients = stays.iter().flat_map(patients);
+        let _turn = self.turn_to_decode(patients.map(|patient| self.frame_bytes(patient)));
+        self.store.stays_left_of(stays.iter().copied())
+    }
+
     /// The id that a load gives a stay which the patient does not have yet.
     pub(crate) fn new_stay(&self, patient: Pseudonym, encounter: &str) -> Pseudonym {
         let bare = Encounter::of(encounter).as_str();
@@ -235,8 +242,8 @@ impl Removal {
     ) -> (Self, Vec<(Pseudonym, Holding)>) {
         let store = &resources.store;
         // A portion may have been merged before the stays were suppressed, and be a patient's first frame.
-        // Besides, memory may not suffice to decode a very large frame twice at once.
-        let present = loader.between_portions(|| store.stays_left_of(stays.iter().copied()));
+        loader.await_portion();
+        let present = resources.stays_left_of(&stays.iter().copied().collect());
         let patients_of = |&stay: &Pseudonym| store.index.read().patients_of_stay(stay);
         let patients = BTreeSet::from_iter(present.iter().flat_map(patients_of));
         let (readable, unreadable): (BTreeSet<_>, BTreeSet<_>) = patients
@@ -259,7 +266,7 @@ impl Removal {
                 Err(failure) => error = Some(failure),
             }
         }
-        let left = loader.between_portions(|| store.stays_left_of(present));
+        let left = resources.stays_left_of(&present);
         let mut removed = stays;
         removed.retain(|stay| !left.contains(stay));
         (Self { removed, error }, holdings)

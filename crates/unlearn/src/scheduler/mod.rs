@@ -130,6 +130,7 @@ impl Scheduler {
             secret,
             named_aliases: Default::default(),
             stays_aside: Default::default(),
+            long_frames: Default::default(),
             runs_since_boot: Default::default(),
             former_secrets: Vec::from_iter(settings.former_secrets.iter().copied().map(Secret)),
             store,

@@ -80,6 +80,13 @@ pub(super) fn update(
     };
     for edits in edits.chunks(DECODED_AT_ONCE) {
         stop.check()?;
+        let _turn = resources.turn_to_decode(edits.iter().flat_map(|edit| {
+            let new_bytes = edit
+                .new
+                .as_ref()
+                .map(|_| resources.frame_bytes(edit.pseudonym));
+            edit.old.iter().map(Frame::length_bytes).chain(new_bytes)
+        }));
         let mut charts = Vec::new();
         for Edit {
             pseudonym,
