@@ -7,7 +7,7 @@ use tamsin_protocol::{
     Author, ErasureOrder, ErasureRequest, Event, LinkRefusal, LogIndex, Origin, PairRemark,
     PatientLink, Position, Pseudonym, Reply, SiteId, Vocabulary,
 };
-use tamsin_state::{Graph, Reached, ends};
+use tamsin_state::{EarlierSteps, Graph, Reached, ends};
 use tamsin_tables::map_in_parts;
 
 use super::entry_builder::{EntryBuilder, Outcome, over_quota};
@@ -35,6 +35,8 @@ struct Batch {
     opened: Vec<Pseudonym>,
     origins: HashMap<Pseudonym, Origin>,
     persons: Vec<Vec<Pseudonym>>,
+    /// The persons of a list's earlier steps that have grown, each with the position of that step.
+    widened: Vec<(Position, Vec<Pseudonym>)>,
     /// The place in `persons` of the last one that lists each identifier.
     last_listed: HashMap<Pseudonym, usize>,
     /// How many identifiers they list.
@@ -96,12 +98,21 @@ impl Batch {
     }
 }
 
-/// The steps by which `order` takes what it has `reached`, as far as its review allows.
-fn ways_of(order: &ErasureOrder, reached: &Reached) -> Vec<[Pseudonym; 2]> {
-    let shown = order.reviewed.as_ref();
-    reached.ways_from(order.pseudonym, |id| {
-        shown.is_none_or(|shown| shown.contains(&id))
-    })
+/// What the orders of one step are judged by. Each is judged as its preview was, which knew nothing of the others.
+struct Basis<'a> {
+    site: SiteId,
+    /// The links before the step.
+    links: Graph<'a>,
+    /// What the steps before it have done for the same list, which does not count either.
+    earlier_steps: EarlierSteps,
+    position: Position,
+}
+
+impl Basis<'_> {
+    /// Whether the list has made the request at `position`.
+    fn has_made(&self, position: Position) -> bool {
+        position == self.position || self.earlier_steps.has(position)
+    }
 }
 
 /// Adds `news` to `all`, and hashes nothing for the first call of an entry.
@@ -142,18 +153,25 @@ impl EntryBuilder<'_> {
         erased.max(self.listed + batch.listed) >= IDENTIFIERS_MAX
     }
 
-    /// Carries out all the orders, or none if one approves a draft that has been cancelled.
+    /// Carries out all the `orders`, or none if one approves a draft that has been cancelled. The `rest` of their
+    /// call is left to later steps, but the drafts that `orders` approve are decided whole.
     pub(super) fn erase(
         &mut self,
-        quotas: &mut Quotas,
+        quotas: Option<&mut Quotas>,
         site: SiteId,
-        orders: &[ErasureOrder],
+        (orders, rest): (&[ErasureOrder], &[ErasureOrder]),
     ) -> Outcome {
-        let is_overtaken = |order: &ErasureOrder| {
-            let approved = order.approves.as_deref();
-            approved.is_some_and(|link| !self.still_waits(link))
+        let drafts = BTreeSet::from_iter(orders.iter().filter_map(ErasureOrder::draft));
+        let is_decided =
+            |order: &&ErasureOrder| order.draft().is_some_and(|it| drafts.contains(&it));
+        let approvals = orders.iter().chain(rest).filter(is_decided).collect_vec();
+        let is_overtaken = |order: &&ErasureOrder| {
+            let link = order.approves.as_deref();
+            link.is_some_and(|link| {
+                !self.still_waits(link) && self.approved().all(|it| it.link != *link)
+            })
         };
-        if let Some(row) = orders.iter().position(is_overtaken) {
+        if let Some(row) = approvals.iter().position(is_overtaken) {
             return Err(Reply::LinkRefused(row, LinkRefusal::Decided));
         }
         let predecessors = self.state.governance().predecessors_of(site);
@@ -183,7 +201,13 @@ impl EntryBuilder<'_> {
         let (mut batch, mut outcome) = (Batch::with_room_for(orders.len()), Ok(()));
         let (mut remarks, mut named_again) = (Vec::new(), Vec::new());
         let mut persons = Vec::new();
-        let (events_before, links_before) = (self.events.len(), self.links.clone());
+        let basis = Basis {
+            site,
+            links: self.links.clone(),
+            earlier_steps: self.earlier_steps(site, orders),
+            position,
+        };
+        let (events_before, has_numbers) = (self.events.len(), self.links.may_have_numbers());
         for (order, written) in orders.iter().zip(written) {
             let mut request = ErasureRequest {
                 position,
@@ -192,17 +216,24 @@ impl EntryBuilder<'_> {
             };
             match self.unwritten_request(&batch, order.pseudonym).or(written) {
                 Some(earlier) => {
-                    if order.approves.is_none() && !(earlier.asked && self.is_repeat(order)) {
-                        named_again.push((order, !earlier.asked));
+                    let is_own = basis.earlier_steps.has(earlier.position);
+                    if order.approves.is_none()
+                        && !(earlier.asked && (is_own || self.is_repeat(order)))
+                    {
+                        // A draft that its own list has left, and that was cancelled since, stays so.
+                        named_again.push((
+                            order,
+                            !earlier.asked,
+                            is_own.then_some(earlier.position),
+                        ));
                     }
                     batch.ask_by_name(earlier);
                     if self.has_alias(&batch, order, false) {
                         self.take_aliases(&mut batch, order, request);
                     }
-                    let was_just_taken = !earlier.asked && earlier.position == position;
-                    if may_follow && was_just_taken && links_before.may_have_numbers() {
-                        let reached = self.reach_as_previewed(&links_before, order);
-                        let person = self.widen_person(&mut batch, site, order, position, &reached);
+                    let was_just_taken = !earlier.asked && basis.has_made(earlier.position);
+                    if may_follow && was_just_taken && has_numbers {
+                        let person = self.widen_person(&mut batch, &basis, order, earlier.position);
                         persons.push((order, person));
                         remarks.append(&mut batch.remarks);
                     }
@@ -221,9 +252,8 @@ impl EntryBuilder<'_> {
                         erased_with: None,
                     };
                     let is_alone = self.links.is_alone(order.pseudonym);
-                    if !is_alone && links_before.may_have_numbers() {
-                        let reached = self.reach_as_previewed(&links_before, order);
-                        let ways = ways_of(order, &reached);
+                    if !is_alone && has_numbers {
+                        let (reached, ways) = self.ways_of(&batch, &basis, order, position);
                         batch.listed += self.note_reach(site, order, position, &reached, ways);
                     }
                     batch.listed += self.note_approval(order, position);
@@ -261,25 +291,30 @@ impl EntryBuilder<'_> {
             }
         }
         let erased = batch.opened.clone();
-        if let Err(refusal) = self.commit(Some(quotas), site, batch, false) {
+        if let Err(refusal) = self.commit(quotas, site, batch, false) {
             self.events.truncate(events_before);
-            self.links = links_before;
+            self.links = basis.links;
             return Err(refusal);
         }
         self.restore_links(remarks, Vec::new());
-        for (order, person) in persons
-            .into_iter()
-            .filter(|_| links_before.may_have_numbers())
-        {
+        for (order, person) in persons.into_iter().filter(|_| has_numbers) {
             let name = order.requester;
             self.question_carriers(Author { site, name }, order.pseudonym, &person);
         }
-        for (order, is_first_time) in named_again {
+        for &(order, is_first_time, until) in &named_again {
             let name = order.requester;
-            self.reopen_drafts_of(Author { site, name }, order.pseudonym, is_first_time);
+            self.reopen_drafts_of(Author { site, name }, order.pseudonym, is_first_time, until);
         }
-        self.note_cases(orders);
+        self.note_cases(orders, named_again.iter().map(|it| it.0));
+        let case = orders.iter().map(|it| it.occasion.case).all_equal_value();
+        if let Some(case) = case.ok().flatten().filter(|_| !erased.is_empty()) {
+            self.events.push(Event::Case(position, case));
+        }
         self.name_drafts_around(&erased);
+        if self.events.len() > events_before {
+            self.note_step(site, orders, position);
+        }
+        self.note_approved(site, approvals.into_iter());
         outcome
     }
 
@@ -323,36 +358,72 @@ impl EntryBuilder<'_> {
             .contains(shown)
     }
 
-    /// Judges the charts around one order of a call as its preview did, which knew nothing of the others.
-    fn reach_as_previewed(&self, links_before: &Graph, order: &ErasureOrder) -> Reached {
-        let identities = self
-            .state
-            .identities_in(links_before.clone(), Some(&self.erasing));
-        match order.approves {
+    /// Whom `order` reaches, and the steps by which its request at `position` takes those that its review allows.
+    fn ways_of(
+        &self,
+        batch: &Batch,
+        basis: &Basis,
+        order: &ErasureOrder,
+        position: Position,
+    ) -> (Reached, Vec<[Pseudonym; 2]>) {
+        let identities = (self.state).identities_in(basis.links.clone(), Some(&self.erasing));
+        let identities = identities.before(basis.earlier_steps.clone());
+        let reached = match order.approves {
             Some(_) => identities.reach_of_approval(order.pseudonym),
             None => identities.reach(order.pseudonym),
-        }
+        };
+        // The request of an earlier step follows nothing that was said after it, and no request goes on from another's.
+        let was_said = |ends| {
+            let pair = basis.links.pair(ends);
+            pair.has_full_link() && pair.is_followed_at(position)
+                || pair.standing().any(|it| it.position.precedes(position))
+                    && pair.evidence().all(|it| it.position.precedes(position))
+        };
+        let may_follow = |[from, to]: [Pseudonym; 2]| {
+            let ends = ends(from, to);
+            (self.request_for(batch, from)).is_none_or(|cause| cause.position == position)
+                && match ends.map(|end| reached.word_for(ends, end)) {
+                    [None, None] => was_said(ends),
+                    words => words.into_iter().flatten().all(|it| was_said(it.ends)),
+                }
+        };
+        let ways = reached.ways_from(order.pseudonym, |way @ [_, to]| {
+            (order.reviewed.as_ref()).is_none_or(|shown| shown.contains(&to))
+                && (basis.earlier_steps.is_empty() || may_follow(way))
+        });
+        (reached, ways)
     }
 
-    /// An earlier order of the same call has taken the identifier of `order` along. Erases what only
+    /// An earlier order of the same list has taken the identifier of `order` along, at `position`. Erases what only
     /// `order` reaches, so that the order of a list decides nothing. Returns the person, if that has grown.
     fn widen_person(
         &mut self,
         batch: &mut Batch,
-        site: SiteId,
+        basis: &Basis,
         order: &ErasureOrder,
         position: Position,
-        reached: &Reached,
     ) -> BTreeSet<Pseudonym> {
-        let is_new = |ends: &[Pseudonym; 2]| !ends.iter().all(|end| batch.latest.contains_key(end));
-        let ways = Vec::from_iter(ways_of(order, reached).into_iter().filter(is_new));
+        let (reached, mut ways) = self.ways_of(batch, basis, order, position);
+        // An earlier step's request is not joined to those that have come since.
+        let is_taken = |id| match position == basis.position {
+            true => batch.latest.contains_key(&id),
+            false => self.request_for(batch, id).is_some(),
+        };
+        ways.retain(|ends| !ends.iter().copied().all(is_taken));
         if ways.is_empty() {
             return BTreeSet::new();
         }
-        batch.listed += self.note_reach(site, order, position, reached, ways);
+        batch.listed += self.note_reach(basis.site, order, position, &reached, ways);
         let reviewed = order.reviewed.as_deref().unwrap_or_default();
         let person = self.follow_links(batch, order.pseudonym, reviewed);
-        batch.add_person(person.clone());
+        if position == basis.position {
+            batch.add_person(person.clone());
+        } else {
+            batch.listed += person.len();
+            batch
+                .widened
+                .push((position, person.iter().copied().collect()));
+        }
         person
     }
 
@@ -400,7 +471,10 @@ impl EntryBuilder<'_> {
                 let was_known = |request: ErasureRequest| {
                     pair.holds_since(request.position) && other.position.precedes(request.position)
                 };
-                let was_due = pair.is_followed_at(cause.position) && !cause.reviewed;
+                // The ledger does not keep a review, but it has noted the pairs that the request has crossed.
+                let was_shown =
+                    other.position == cause.position && pair.is_chosen_by(cause.position);
+                let was_due = pair.is_followed_at(cause.position) && (!cause.reviewed || was_shown);
                 let was_approved = pair.is_chosen_by(cause.position)
                     && other.position != cause.position
                     && other.position.precedes(cause.position);
@@ -547,13 +621,10 @@ impl EntryBuilder<'_> {
         merge(&mut self.origins, batch.origins);
         merge(&mut self.erasing, batch.latest);
         self.listed += batch.listed;
-        self.events.extend(
-            batch
-                .persons
-                .into_iter()
-                .filter(|ids| !ids.is_empty())
-                .map(Event::Person),
-        );
+        // Each erasure takes the first person that lists it, which must be the widest of its own request.
+        let widened = batch.widened.into_iter().rev().sorted_by_key(|it| it.0);
+        let persons = widened.map(|(_, ids)| ids).chain(batch.persons);
+        (self.events).extend(persons.filter(|ids| !ids.is_empty()).map(Event::Person));
         Ok(())
     }
 }
