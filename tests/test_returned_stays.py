@@ -193,31 +193,21 @@ def test_a_successor_holds_a_copy_that_its_predecessor_may_have_kept(
     assert new.send("anna", "V-2000")["suppressed"] == 2
 
 
-def test_a_successor_finds_a_stay_that_its_predecessor_had_erased_when_the_merge_comes(
-    federation: Callable[..., Federation], tmp_path: Path
+@pytest.mark.parametrize("sent_after_the_merge", [[], ["v-07781"]])
+def test_a_successor_finds_a_stay_that_its_predecessor_had_erased(
+    federation: Callable[..., Federation], tmp_path: Path, sent_after_the_merge: list[str]
 ) -> None:
+    """The merge finds it if it is spelt alike, and otherwise the next table does."""
     old = Hospital(federation(2, "--ids", "local").start())
     old.send("emergency", "V-7781")
     old.erase("emergency", "V-7781")
     new = succeed(old.net, tmp_path)
-    for encounter in ["V-7781", "V-1000"]:
+    for encounter in ["V-1000", *(sent_after_the_merge or ["V-7781"])]:
         new.send("anna", encounter)
     new.merge()
+    for encounter in sent_after_the_merge:
+        new.send("anna", encounter)
     assert (len(new.drafts()), new.learned()) == (1, 2)
-
-
-def test_the_next_table_shows_a_stay_that_the_merge_could_not(
-    federation: Callable[..., Federation], tmp_path: Path
-) -> None:
-    """The predecessor's stay has no name at the successor, which tries only the spelling that it is sent."""
-    old = Hospital(federation(2, "--ids", "local").start())
-    old.send("emergency", "V-7781")
-    old.erase("emergency", "V-7781")
-    new = succeed(old.net, tmp_path)
-    new.send("anna", "v-07781")
-    new.merge()
-    new.send("anna", "v-07781")
-    assert (len(new.drafts()), new.learned()) == (1, 0)
 
 
 def test_a_successor_says_that_it_has_no_limit_on_age_until_somebody_has_decided(
