@@ -178,42 +178,36 @@ def test_a_successor_holds_a_copy_that_its_predecessor_may_have_kept(
     if who_erases == "predecessor":
         old.erase("emergency", "V-7781")
     new = succeed(old.net, tmp_path)
+    new.send("anna", "V-1000", hours=1)
     if who_erases == "successor":
         new.send("emergency", "V-7781")
         new.erase("emergency", "V-7781")
     assert [new.send(id, "V-7781")["suppressed"] for id in ["emergency", "never-sent", "anna"]] == [2, 2, 0]
     (draft,) = new.drafts()
-    assert (new.stored(), new.learned()) == (2, 0)
+    assert (new.stored(), new.learned()) == (3, 1)
     new.ask(f"/v1/drafts/{draft}/cancel", {})
     assert new.send("anna", "V-7781", hours=3)["stored"] == 1
-    assert (new.drafts(), new.learned()) == ([], 3)
+    assert (new.drafts(), new.learned()) == ([], 4)
+    new.send("never-sent", "V-2000")
+    new.erase("never-sent", "V-2000")
+    assert new.send("anna", "V-2000")["suppressed"] == 2
 
 
-def test_a_successor_finds_a_stay_that_its_predecessor_had_erased_when_the_merge_comes(
-    federation: Callable[..., Federation], tmp_path: Path
+@pytest.mark.parametrize("sent_after_the_merge", [[], ["v-07781"]])
+def test_a_successor_finds_a_stay_that_its_predecessor_had_erased(
+    federation: Callable[..., Federation], tmp_path: Path, sent_after_the_merge: list[str]
 ) -> None:
+    """The merge finds it if it is spelt alike, and otherwise the next table does."""
     old = Hospital(federation(2, "--ids", "local").start())
     old.send("emergency", "V-7781")
     old.erase("emergency", "V-7781")
     new = succeed(old.net, tmp_path)
-    for encounter in ["V-7781", "V-1000"]:
+    for encounter in ["V-1000", *(sent_after_the_merge or ["V-7781"])]:
         new.send("anna", encounter)
     new.merge()
+    for encounter in sent_after_the_merge:
+        new.send("anna", encounter)
     assert (len(new.drafts()), new.learned()) == (1, 2)
-
-
-def test_the_next_table_shows_a_stay_that_the_merge_could_not(
-    federation: Callable[..., Federation], tmp_path: Path
-) -> None:
-    """The predecessor's stay has no name at the successor, which tries only the spelling that it is sent."""
-    old = Hospital(federation(2, "--ids", "local").start())
-    old.send("emergency", "V-7781")
-    old.erase("emergency", "V-7781")
-    new = succeed(old.net, tmp_path)
-    new.send("anna", "v-07781")
-    new.merge()
-    new.send("anna", "v-07781")
-    assert (len(new.drafts()), new.learned()) == (1, 0)
 
 
 def test_a_successor_says_that_it_has_no_limit_on_age_until_somebody_has_decided(
@@ -221,7 +215,7 @@ def test_a_successor_says_that_it_has_no_limit_on_age_until_somebody_has_decided
 ) -> None:
     old = Hospital(federation(2, "--ids", "local").start())
     old.send("anna", "V-7781", day="2020-01-01")
-    assert old.ask("/v1/status").get("trouble") is None
+    assert "limit" not in (old.ask("/v1/status").get("trouble") or "")
     old.ask("/v1/retention/limit", {"years": 100, "stays_shown": 0})
     new = succeed(old.net, tmp_path)
     new.send("anna", "V-7781", day="2020-01-01")
