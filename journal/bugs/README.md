@@ -32,6 +32,8 @@ These are among the [known issues](../../README.md#known-issues) and the [limits
 
 ## Fixed
 
+- [A backup replaced one that had heard later of the ledger](backup_replaces_one_with_a_later_head.md)
+- [A folder on a disk of its own failed the audit](folder_on_its_own_disk_fails_the_audit.md)
 - [An approved chart's erasure got no addendum when another chart of its patient was approved](approved_chart_gets_no_addendum_for_a_later_one.md)
 - [A large hospital could never be audited](audit_of_a_large_hospital_never_ends.md)
 - [A cancelled draft came back after a lost ledger](cancelled_draft_returns_after_a_lost_ledger.md)

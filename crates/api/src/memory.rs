@@ -182,7 +182,8 @@ fn number_after(text: &str, label: &str) -> Option<usize> {
     rest.split_whitespace().next()?.parse().ok()
 }
 
-#[cfg(all(test, target_os = "linux", target_env = "gnu"))]
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+#[cfg(test)]
 mod tests {
     use std::hint::black_box;
 
