@@ -4,7 +4,6 @@ the trail and the records (promise 220).
 A preloaded library makes reads of that one file fail with EIO. With `control` every block can be read."""
 
 import os
-import shutil
 import subprocess
 import sys
 

@@ -7,7 +7,18 @@ import re
 
 from common import say
 from harness import need, run
-from heavy_use import IS_CONTROL, DefaultCluster, Probe, accepts_a_request, batches, load_bystanders, numbered, persist, predicts, prepare
+from heavy_use import (
+    IS_CONTROL,
+    DefaultCluster,
+    Probe,
+    accepts_a_request,
+    batches,
+    load_bystanders,
+    numbered,
+    persist,
+    predicts,
+    prepare,
+)
 
 
 def check() -> str:
@@ -27,7 +38,7 @@ def check() -> str:
     }
     say(statuses)
     refused = requests.stop().failures, predictions.stop().failures
-    metric = lambda: re.search(rb"^tamsin_longest_step_seconds (\d+\.?\d?)", c.call("hub-1", "/metrics").body, re.M)
+    metric = lambda: re.search(rb"^tamsin_longest_step_seconds (\d+\.?\d?)", c.call("hub-1", "/metrics").body, re.MULTILINE)
     step = c.until("the hub gives its metrics", metric, 90, 1)[1].decode()
     figures = (
         f"the links got {statuses}; other hospitals refused {refused[0]} requests and {refused[1]} predictions, and "

@@ -10,7 +10,18 @@ import time
 
 from common import say
 from harness import need, run
-from heavy_use import IS_CONTROL, DefaultCluster, Probe, accepts_a_request, batches, load_bystanders, load_patients, numbered, predicts, prepare
+from heavy_use import (
+    IS_CONTROL,
+    DefaultCluster,
+    Probe,
+    accepts_a_request,
+    batches,
+    load_bystanders,
+    load_patients,
+    numbered,
+    predicts,
+    prepare,
+)
 from lost_ledger_steps import within
 
 PERSONS = next((int(word) for word in sys.argv if word.isdigit()), 1800)
@@ -41,7 +52,7 @@ def check() -> str:
     is_purged = lambda: (r := c.call("site-1", path)).status == 200 and r.json()["purged_at"]
     has_caught_up = within(120, lambda: time.sleep(1) or is_purged())
     refused, outage_s = predictions.stop().failures, requests.stop().longest_outage_s
-    metric = lambda: re.search(rb"^tamsin_longest_step_seconds (\d+\.?\d?)", c.call("hub-1", "/metrics").body, re.M)
+    metric = lambda: re.search(rb"^tamsin_longest_step_seconds (\d+\.?\d?)", c.call("hub-1", "/metrics").body, re.MULTILINE)
     step = c.until("the hub gives its metrics", metric, 90, 1)[1].decode()
     say(*(line[:220] for line in (c.dir / "hub-1.log").read_text().splitlines()[-6:]), sep="\n")
     figures = (
