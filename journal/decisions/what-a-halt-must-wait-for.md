@@ -32,6 +32,8 @@ The large run never got as far as the last two, so its estimate of 13 minutes wa
 - The leader no longer looks up each patient of a returning roster among the erasures, for an answer that did not depend on it.
 - A step of a halt takes up to three calls of rosters or eight of trails, where it took one. Nothing waits for such a step, and each costs a write.
 
+With these, the same recovery took the hub 45 core-seconds until predictions returned, against 71. Its leading thread took 15 s in all, seals included, against 25. Each is one run on a busy machine, and we have no time from an idle one.
+
 A second profile, of 900,000 erasures, showed what only appears once the tables outgrow their memory. The times are of the leader's thread, which took 57 s in all.
 
 | s | what | now |
