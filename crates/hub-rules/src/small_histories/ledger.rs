@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use ed25519_dalek::SigningKey;
+use itertools::Itertools;
 use tamsin_protocol::*;
 use tamsin_state::State;
 
@@ -45,6 +46,13 @@ fn assertion(truth: &Truth, chart: Id, number: Option<Id>, merged: Option<Id>) -
         others: number.into_iter().chain(merged).collect(),
         updated_s: None,
     }])
+}
+
+fn quotas() -> Quotas {
+    Quotas::new(Allowance {
+        daily_bytes: 64 << 20,
+        reserve_bytes: 0,
+    })
 }
 
 #[derive(Clone)]
@@ -99,14 +107,38 @@ impl Ledger {
         self.0.apply(&Entry { time_ms, events });
     }
 
-    /// Returns false if the step is refused, or says nothing that the ledger takes.
-    pub fn take(&mut self, truth: &Truth, step: Step) -> bool {
+    fn entry(&self) -> EntryBuilder<'_> {
         let mut entry = EntryBuilder::new(&self.0, ReceiptKey([1; 32]), 0, self.0.last_index());
         entry.may_be_resumed = false;
-        let quotas = &mut Quotas::new(Allowance {
-            daily_bytes: 64 << 20,
-            reserve_bytes: 0,
-        });
+        entry
+    }
+
+    /// The orders of a list, as its site sends them. If it `is_reviewed`, they have what a preview shows now.
+    pub fn orders(&self, list: &[Id], is_reviewed: bool) -> Vec<ErasureOrder> {
+        let order = |&id: &Id| {
+            let shown = self.preview(id).0.into_iter().filter(|&it| it != id);
+            ErasureOrder {
+                reviewed: is_reviewed.then(|| shown.map(pseudonym).collect()),
+                ..pseudonym(id).into()
+            }
+        };
+        let mut orders = Vec::from_iter(list.iter().map(order));
+        InList::join(&mut orders);
+        orders
+    }
+
+    /// One step takes the first `count` of these `orders`. Each has a new leader, which remembers nothing.
+    pub fn take_first(&mut self, orders: &[ErasureOrder], count: usize) {
+        let mut entry = self.entry();
+        entry.erase(None, SITES[0], orders.split_at(count)).unwrap();
+        let events = entry.events;
+        self.write(events);
+        self.resolve();
+    }
+
+    /// Returns false if the step is refused, or says nothing that the ledger takes.
+    pub fn take(&mut self, truth: &Truth, step: Step) -> bool {
+        let (mut entry, quotas) = (self.entry(), &mut quotas());
         let mut change = |feed: Option<Id>, action| {
             let change = LinkChange {
                 is_limited: feed.is_some(),
@@ -134,12 +166,12 @@ impl Ledger {
             Step::Request(id) | Step::Repeat(id) => {
                 let order = ErasureOrder {
                     occasion: Occasion {
-                        case: None,
                         is_repeat: matches!(step, Step::Repeat(_)),
+                        ..Occasion::default()
                     },
                     ..pseudonym(id).into()
                 };
-                entry.erase(quotas, SITES[0], &[order]).is_ok()
+                entry.erase(Some(quotas), SITES[0], (&[order], &[])).is_ok()
             }
             Step::Decide { erased, waiting } => {
                 let mut all = self.0.waiting_links(SITES[0]).into_iter();
@@ -151,7 +183,7 @@ impl Ledger {
                 };
                 let cancellation = LinkAction::Cancel(self.0.links_of_draft(link.position));
                 match truth.is_wanted(erased, waiting) {
-                    true => entry.erase(quotas, SITES[0], &[order]).is_ok(),
+                    true => entry.erase(Some(quotas), SITES[0], (&[order], &[])).is_ok(),
                     false => change(None, cancellation),
                 }
             }
@@ -159,6 +191,47 @@ impl Ledger {
         let events = entry.events;
         self.write(events);
         is_taken
+    }
+
+    /// What the keepers' copies make of a ledger that has lost all but the rosters of `cast`.
+    pub fn recovered(&self, cast: &[Chart]) -> Self {
+        let (mut subjects, mut reach) = (Vec::new(), Reach::default());
+        while reach != self.0.reach() {
+            let page = self.0.page_after(reach, self.0.reach());
+            subjects.extend(page.0);
+            reach = page.1;
+        }
+        let mut ledger = Self::holding(cast);
+        ledger.write(vec![Event::Halt { epoch: 1 }]);
+        let (key, membership) = (self.entry().receipt_key, self.0.governance().membership());
+        let issue = |it: Subject| key.issue(it, it.sender_key(membership));
+        let receipts = subjects.into_iter().map(issue).sorted_by_key(Receipt::turn);
+        for (_, receipts) in &receipts.chunk_by(Receipt::turn) {
+            let mut entry = ledger.entry();
+            entry.restore(SITES[0], receipts.collect()).unwrap();
+            let events = entry.events;
+            ledger.write(events);
+        }
+        ledger.write(SITES.map(|site| Event::Vouch { site }).into());
+        ledger.write(vec![Event::Resume]);
+        ledger.resolve();
+        ledger
+    }
+
+    /// Follows the links of the erasures that lack a person, as the leader does with its next entries.
+    fn resolve(&mut self) {
+        while self.0.erasures().has_unresolved() {
+            let mut entry = self.entry();
+            entry.resolve_persons(&mut Default::default());
+            let events = entry.events;
+            self.write(events);
+        }
+    }
+
+    /// The erased identifiers that the erasure of `id` counts as its person.
+    pub fn person_of(&self, id: Id) -> BTreeSet<Id> {
+        let members = self.0.erasures().members(pseudonym(id));
+        members.map(|(member, _)| id_of(member)).collect()
     }
 
     pub fn erased(&self) -> BTreeSet<Id> {

@@ -347,6 +347,62 @@ fn approving_a_charts_draft_gives_an_addendum_to_an_erasure_that_found_nobody() 
 }
 
 #[test]
+fn an_approved_charts_erasure_gets_an_addendum_when_another_chart_of_its_patient_is_approved() {
+    for asked in [10, 1] {
+        let mut script = with_charts(&[]);
+        script.chart(10, 50, &[1]);
+        script.call(1, Call::erase([id(asked)]));
+        script.chart(20, 50, &[1]);
+        script.approve_draft_of(20);
+        script.pass(3 * LEASE_MS, &[1, 2, 3]);
+        assert_eq!(script.status(id(20)).unwrap().stage, Stage::Complete);
+        script.chart(30, 50, &[1]);
+        script.enrol(3, id(30));
+        script.approve_draft_of(30);
+        for erased in [asked, 20] {
+            let addenda = script.status(id(erased)).unwrap().addenda;
+            let sites = Vec::from_iter(addenda.iter().map(|addendum| addendum.site));
+            assert_eq!(sites, [SiteId(3)], "{erased} after a request for {asked}");
+        }
+    }
+}
+
+#[test]
+fn a_repeat_elsewhere_opens_no_cancelled_draft_of_a_chart_that_came_after_the_request() {
+    let mut script = with_charts(&[]);
+    let ask = |script: &mut Script, site, case| {
+        let mut order = ErasureOrder::from(id(1));
+        order.occasion.case = Some(Tag([case; 6]));
+        script.call(site, Call::Erase(vec![order]));
+        script.fates()
+    };
+    ask(&mut script, 1, 1);
+    ask(&mut script, 1, 2);
+    script.chart(20, 90, &[1]);
+    script.cancel_draft_of(20);
+    assert_eq!([1, 2].map(|case| ask(&mut script, 2, case)), [[[], []]; 2]);
+    assert_eq!(ask(&mut script, 2, 3), [vec![], vec![20]]);
+}
+
+/// The list names a chart, and then the number that is linked to it. Another patient's chart has that too.
+#[test]
+fn a_later_step_of_a_list_follows_no_merge_and_undoes_no_decision_from_after_its_first() {
+    let mut script = with_charts(&[(10, 50, &[1]), (20, 90, &[1])]);
+    script.call(1, add(&[&[id(10), id(1)]]));
+    for relation in [Relation::Merged, Relation::Former] {
+        script.send_chart(assertion(10, 50, &[11], relation), false);
+    }
+    let mut orders = [10, 1].map(|it| ErasureOrder::from(id(it)));
+    InList::join(&mut orders);
+    script.call(1, Call::Erase(orders[..1].to_vec()));
+    script.cancel_draft_of(20);
+    script.send_chart(assertion(10, 50, &[11], Relation::Merged), false);
+    // The first reply was lost.
+    script.call(1, Call::Erase(orders.to_vec()));
+    assert_eq!(script.fates(), [[10], [11]]);
+}
+
+#[test]
 fn a_number_stays_contested_when_its_carriers_drafts_are_cancelled() {
     let mut script = with_charts(&MISTYPED);
     script.check_erasing(20, &[20], &[10, 30]);
@@ -508,7 +564,11 @@ fn a_new_request_for_a_number_opens_the_cancelled_drafts_of_its_carriers_and_a_r
     script.chart(20, 90, &[1]);
     let ask = |script: &mut Script, site, case, is_repeat| {
         let case = Some(Tag([case; 6]));
-        let occasion = Occasion { case, is_repeat };
+        let occasion = Occasion {
+            case,
+            is_repeat,
+            list: None,
+        };
         script.call(
             site,
             Call::Erase(vec![ErasureOrder {
