@@ -123,6 +123,7 @@ impl Naming {
             KEEPERS_MIN
         };
         self.fill(&mut keepers, least, members.iter().copied());
+        take_back(state, keeping, &mut keepers, sound().collect());
         keepers.sort();
         keepers
     }
@@ -170,5 +171,28 @@ impl Naming {
         theirs
             .filter(|group| groups_of(site).contains(group))
             .count()
+    }
+}
+
+/// While too many of the `keepers` are far behind for a quorum, gives their places to hospitals that are not. Those
+/// are former keepers, which drop their copies only once all the present ones have them. Only the `sound` hospitals
+/// are compared, since nobody knows what the others have.
+fn take_back(state: &State, keeping: &Keeping, keepers: &mut [SiteId], mut sound: Vec<SiteId>) {
+    let saved = |site| keeping.saved_by(site).reach.changes();
+    sound.sort_by_key(|&site| saved(site));
+    // A keeper fetches one batch in about the time that a handover takes.
+    let furthest = sound.last().map_or(0, |&site| saved(site));
+    let behind = sound.partition_point(|&site| saved(site) + state.restated_max() < furthest);
+    let (behind, ahead) = sound.split_at(behind);
+    if is_quorum(keepers, |site| ahead.contains(&site)) {
+        return;
+    }
+    let returned = ahead.iter().rev().filter(|site| !keepers.contains(site));
+    let returned = returned.copied().collect_vec();
+    let places = behind
+        .iter()
+        .filter_map(|it| keepers.iter().position(|own| own == it));
+    for (place, site) in places.collect_vec().into_iter().zip(returned) {
+        keepers[place] = site;
     }
 }

@@ -194,6 +194,32 @@ fn most_members_can_replace_a_quorum_of_keepers_before_a_request_is_refused() {
     assert_eq!(keepers(&script), sites(5..=11));
 }
 
+/// Sites 8 to 11 stand in for new keepers that have a long history to fetch. The first to return makes a quorum.
+#[test]
+fn keepers_that_return_with_the_history_take_back_their_places_if_replies_wait_for_it() {
+    for (dead, expected) in [(1..=4, vec![1, 5, 6, 7, 9, 10, 11]), (1..=3, sites(4..=10))] {
+        let mut script = founded();
+        let (step, short_call) = (20, 4);
+        (script.hub).work_within(tamsin_hub_rules::Budget { step, short_call });
+        for id in crate::list_receipts::patients(0..100) {
+            script.call(SITES, Call::erase([id]));
+        }
+        script.pass(500, &sites(1..=SITES));
+        kill(&mut script, dead.clone());
+        script.stalled.extend(8..=SITES);
+        while keepers(&script) == sites(1..=7) {
+            script.pass(50, &sites(dead.end() + 1..=SITES));
+        }
+        dead.for_each(|site| script.hello(site, 0, None));
+        script.said.clear();
+        script.call(SITES, Call::erase([PATIENT]));
+        script.pass(500, &sites(1..=SITES));
+        assert_eq!(keepers(&script), expected);
+        let replies = replies(&mut script, SITES);
+        assert!(matches!(replies[..], [Reply::Accepted(_)]), "{replies:?}");
+    }
+}
+
 /// A ledger that had lost their naming could be surveyed without any of these six.
 #[test]
 fn new_keepers_confirm_nothing_until_the_former_keepers_or_most_members_know_of_them() {
