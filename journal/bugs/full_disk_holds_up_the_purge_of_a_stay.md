@@ -11,6 +11,6 @@ Unlike in the first attempt, no compaction or load can use the room, each start 
 
 **What else was weighed.** Freeing the room and then writing would let the other program take it first. Writing the shorter frame over the old one would need no lasting room, but a place in a segment must mean the same frame in every backup and mirror.
 
-**The test.** `a_full_disk_holds_up_no_purge_of_a_stay` in `crates/unlearn/src/tests/stays.rs`. The test of a purge that must wait now removes the reserve first.
+**The test.** `a_full_disk_holds_up_no_purge_of_a_stay` and `a_power_cut_while_the_reserve_is_used_costs_no_other_stay` in `crates/unlearn/src/tests/stays.rs`. The test of a purge that must wait now removes the reserve first.
 
 **The cost, and what is left.** Each site and mirror takes over 1 MiB more. The room is won back only once the disk has some again, so it lasts for about 20,000 records of the patients' other stays. A whole batch of a limit on age can need more, and then waits as before.

@@ -22,3 +22,7 @@ Reading it again showed that it is not sound as it is:
 A sound reserve would serve only purges, be set aside at each start, be as large as the largest frame, and be won back after each patient.
 
 **The other three were only read again.** [No longer checksum can end the first alarm](records_missing_never_clears.md) without telling the hubs a stay's length, and in the second [two pasts look alike](../decisions/which-hour-is-newer.md#what-is-left).
+
+**A start with an unreadable block was weighed again, and not built.** If every patient on the roster has an intact frame, the block is nobody's only copy, and the site could wipe it without an operator.
+Otherwise it could serve and wipe what it can read, but attest no purge, since the block may have any patient's superseded frame. Both need the store to open before it can judge the block.
+The second also needs the rules to tell "clean enough to serve" from "purged", for which a site's first purge is today the one signal.

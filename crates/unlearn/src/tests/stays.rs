@@ -103,6 +103,34 @@ fn a_full_disk_holds_up_no_purge_of_a_stay() {
 }
 
 #[test]
+fn a_power_cut_while_the_reserve_is_used_costs_no_other_stay() {
+    for setup in [Setup::subtracted(1, 1), Setup::subtracted(1, 1).mirrored()] {
+        let twin = setup.twin_of(0..12).contribution;
+        let erasing = || {
+            let mut site = holding_the_stay(&setup);
+            site.disk.crowd();
+            site.erase([STAY]);
+            site
+        };
+        let mut rehearsal = erasing();
+        let first_call = rehearsal.disk.state().calls;
+        rehearsal.run_until(|site| site.purged.contains(&STAY));
+        let last_call = rehearsal.disk.state().calls;
+        for call in first_call..last_call {
+            let mut site = erasing();
+            site.disk.state().failing = call..u64::MAX;
+            site.run_until(|site| site.disk.state().calls > call);
+            let disk = site.disk.after_power_loss(call);
+            disk.set_free_bytes(None);
+            site.restart(Some(disk));
+            site.settle();
+            assert_eq!(site.contribution.as_ref(), Some(&twin), "call {call}");
+            assert!(!on_disk(&site.disk).contains(&STAY), "call {call}");
+        }
+    }
+}
+
+#[test]
 fn a_learner_that_subtracts_is_given_only_the_stay() {
     let mut site = holding_the_stay(&Setup::subtracted(2, 3));
     let resources = site.scheduler.resources.clone();
