@@ -6,6 +6,7 @@ There is one page for each bug: how it showed, its cause, the fix and its test, 
 
 These are among the [known issues](../../README.md#known-issues) and the [limits](../../docs/limits.md). Most are fixed in part, and their pages say what remains.
 
+- [An erasure that races a first load says `erased`](erasure_that_races_a_first_load_says_erased.md)
 - [A repeat at another hospital reopened the cancelled draft of a later chart](repeat_elsewhere_reopens_a_later_charts_draft.md)
 - [A copy of a site's folder without its data brings back an erased patient's standby](snapshot_or_emptied_copy_brings_back_an_erased_patients_standby.md)
 - [A restored, removed hospital never rejoins a recovered ledger](restored_removed_hospital_never_rejoins.md)
@@ -32,6 +33,9 @@ These are among the [known issues](../../README.md#known-issues) and the [limits
 
 ## Fixed
 
+- [A new leader's second write waited two seconds for etcd](new_leaders_second_write_waits_for_etcd.md)
+- [Restarted keepers are replaced by empty ones](restarted_keepers_are_replaced_by_empty_ones.md)
+- [A sound hub gives its member up after a clock went back](sound_hub_gives_up_after_its_clock_went_back.md)
 - [A backup replaced one that had heard later of the ledger](backup_replaces_one_with_a_later_head.md)
 - [A folder on a disk of its own failed the audit](folder_on_its_own_disk_fails_the_audit.md)
 - [An approved chart's erasure got no addendum when another chart of its patient was approved](approved_chart_gets_no_addendum_for_a_later_one.md)
