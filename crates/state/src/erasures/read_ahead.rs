@@ -1,7 +1,7 @@
 //! The erasures' part in [reading ahead](crate::across::read_ahead).
 
 use tamsin_protocol::{Pseudonym, RosterStatus, SiteId};
-use tamsin_tables::{PART_ROWS, THREADS_MAX};
+use tamsin_tables::{PART_ROWS, THREADS_MAX, map_in_parts};
 
 use super::Erasures;
 
@@ -21,8 +21,9 @@ impl Erasures {
         let parts = pseudonyms.chunks(LISTINGS_AT_ONCE).flat_map(|part| {
             self.read_indexes_ahead(part.iter().copied());
             self.read_holders_ahead(part.iter().copied());
-            part.iter()
-                .map(|&pseudonym| (pseudonym, self.listing(site, pseudonym)))
+            map_in_parts(part, |&pseudonym| {
+                (pseudonym, self.listing(site, pseudonym))
+            })
         });
         parts.collect()
     }
