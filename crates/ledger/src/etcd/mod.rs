@@ -51,6 +51,8 @@ use store::{Head, HubStatus, Store, Swap};
 
 /// A pull ends with the first entry that takes it past this many bytes.
 const PULL_BYTES: usize = 1 << 20;
+/// A write waits for syncs that are under way, at etcd's leader and at a follower, and then for its own.
+const SYNCS_PER_WRITE: u32 = 6;
 
 pub(crate) struct Etcd {
     replica: Arc<Replica>,
@@ -93,6 +95,8 @@ struct View {
     foreign_owner: Option<String>,
     absence: Absence,
     heartbeat: u64,
+    /// The heartbeat of this hub's last claim to the lead, and when it first tried that.
+    claiming: Option<(u64, Instant)>,
     /// See [`Ledger::report_behind`].
     is_reader_behind: bool,
     voting: u32,
@@ -150,7 +154,8 @@ impl Etcd {
         let (hub, hubs, pem) = (member.hub, member.members.len() as u8, member.tls.read()?);
         let client = Client::new(member.members.iter().map(Address::client_url), Some(&pem))?;
         let archive = open_archive(dir.clone(), hub, hubs, witness).await?;
-        let supervisor = Supervisor::new(dir.clone(), member, &pem, client.clone()).await?;
+        let supervisor =
+            Supervisor::new(dir.clone(), member, &pem, client.clone(), archive.clone()).await?;
         let mut ledger = Self::start(
             (hub, hubs),
             dir,
@@ -192,7 +197,7 @@ impl Etcd {
         (hub, hubs): (u8, u8),
         dir: PathBuf,
         (client, federation): (Client, Option<&str>),
-        archive: Archive,
+        archive: Arc<Archive>,
         losses: Losses,
         member: Option<Arc<Signals>>,
     ) -> Self {
@@ -204,7 +209,6 @@ impl Etcd {
             None => parts::EXTERNAL_PARTS_MAX,
         };
         let store = Store::new(Guarded::new(client, federation), parts_max);
-        let archive = Arc::new(archive);
         let replica = Arc::new(Replica {
             hub,
             hubs,
@@ -223,6 +227,8 @@ impl Etcd {
         workers.spawn(loan::lend(replica.clone()));
         let (other_matters, calls) = mpsc::channel(hubs.into());
         if let Some(member) = replica.member.clone() {
+            workers.spawn(direct::tell_of_slow_syncs(replica.clone(), member.clone()));
+            workers.spawn(absence::watch_members(replica.clone()));
             workers.spawn(direct::answer_calls(replica.clone(), member, other_matters));
         }
         let scrubbed = replica.clone();
@@ -246,13 +252,18 @@ async fn open_archive(
     hub: u8,
     hubs: u8,
     witness: Option<WitnessFile>,
-) -> Result<Archive, Error> {
+) -> Result<Arc<Archive>, Error> {
     if !(1..=hubs).contains(&hub) {
         return Err(Error::Settings(format!(
             "the ledger's settings name hub {hub}, but there are {hubs} hubs"
         )));
     }
-    blocking(move || Archive::open(&dir, Role::Replica)?.witnessed(witness)).await
+    blocking(move || {
+        Archive::open(&dir, Role::Replica)?
+            .witnessed(witness)
+            .map(Arc::new)
+    })
+    .await
 }
 
 #[async_trait]
@@ -262,6 +273,7 @@ impl Ledger for Etcd {
     }
 
     async fn claim(&self, log_index: u64, entry: Bytes, heartbeat: u64) -> Result<Outcome, Error> {
+        self.replica.hold_back_claim(heartbeat)?;
         self.replica.append(log_index, entry, Some(heartbeat)).await
     }
 
@@ -331,7 +343,10 @@ impl Ledger for Etcd {
         let own_ms = self.replica.delay.get()?.start().as_millis() as u64;
         let mut view = self.replica.view();
         view.is_resting = is_resting;
-        let others = view.rivals.clone();
+        let mut others = view.rivals.clone();
+        // Slow disks hold up the very statuses that would show them.
+        let member = self.replica.member.as_ref();
+        others.retain(|other| member.is_none_or(|it| !it.slow_syncs.is_slow(other.hub)));
         Some(Delays { own_ms, others })
     }
 
@@ -409,6 +424,22 @@ impl Replica {
         let mut statuses = self.view().statuses.clone();
         statuses.retain(|_, status| status.tip.length >= length && self.archive.passes(status.tip));
         statuses
+    }
+
+    /// A hub whose disk is slow may itself be what holds up the leader's write. So it waits as long as such a
+    /// write can take, and claims the lead only if the `heartbeat` is still the same.
+    fn hold_back_claim(&self, heartbeat: u64) -> Result<(), Error> {
+        let mut view = self.view();
+        view.claiming.take_if(|(earlier, _)| *earlier != heartbeat);
+        let (_, since) = *view.claiming.get_or_insert((heartbeat, Instant::now()));
+        match self.delay.latest_slow_sync() {
+            Some(sync) if self.member.is_some() && since.elapsed() < SYNCS_PER_WRITE * sync => {
+                Err(Error::Unavailable(
+                    "this hub's disk is slow, so it is slow to take the lead".into(),
+                ))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Whether the other hubs' witnesses may explain an [absence] away.
