@@ -15,6 +15,6 @@ A former keeper drops its copies only once all the present ones have them, so it
 | Always prefer whoever has saved the most. | A keeper that comes and goes would cause two handovers each time, although no reply waits for it. |
 | **Exchange them only while replies wait.** | Chosen. |
 
-**The test.** `keepers::keepers_that_return_with_the_history_take_back_their_places_if_replies_wait_for_it` in `hub-rules/tests/leader`.
+**The test.** `keepers::keepers_that_return_with_the_history_take_back_their_places_if_replies_wait_for_it` in `hub-rules/tests/leader`, and [the script that showed it](../../tests/known_bugs/fixed/overload/restarted_keepers_are_replaced_by_empty_ones.py) on eleven sites.
 
 **The cost.** One more handover. If four keepers stay down, replies still wait until new ones have fetched the whole history, which took 70 to 90 s at that size.

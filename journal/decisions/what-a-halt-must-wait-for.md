@@ -65,5 +65,15 @@ A hospital that is removed in that time never gives the rest of its seals.
 
 ## What still stands in the way
 
+**The aim is missed by far.** An outside test lost the ledger of 400 hospitals, with 60M identifiers and 4.35M erasures, at commit 3f0d30b9. It was still halted after 510 s.
+
+| s | what | why it takes so long |
+|---|---|---|
+| 0 to 412 | The rosters, and the receipts of holders and askers. | An entry of three rosters has 2.4 MB. It is built in 0.1 s, but its write takes 0.58 s, and only one is under way. That makes 200,000 patients a second, with the leader's thread 23% busy. |
+| from 410 | The seven keepers' copies, which had few turns until then. | Each keeper sends its whole 144 MB in calls of 100 kB, one at a time. That is 0.5 MB/s on a line of 6, or about 290 s. |
+
+We had tuned the leader's thread on one machine with an embedded ledger, where a write costs almost nothing. With three hubs, the writes and the round trips decide. The next steps are to find why 2.4 MB take etcd so long, to keep several writes under way,
+and to let a keeper have several calls under way and skip the batches that another has given. The figures came too late for us to build any of those.
+
 **Every erasure that was ever complete is opened again,** given to its holders, listed for them and copied to the keepers, because its certificate needs entries of the new ledger. All but its last steps lie before the first prediction or the first 202.
 The sets of open erasures are kept whole in memory, and are written with every save of the state. The aim needs a returned completion to stay closed until somebody asks for its proof, which changes what a certificate rests on.

@@ -7,23 +7,11 @@ use tamsin_site_rules::{Disk, Memory, Note, Output, Recalled, Site, Trouble};
 
 use crate::losses::{SECRET, holder, one_row};
 use crate::real_site::consent;
+use crate::rosters::Records;
 use crate::script::*;
 
 const PATIENTS: usize = 20_000;
 const OTHERS: [u16; 2] = [2, 3];
-
-#[derive(Default)]
-struct Records(BTreeMap<Pseudonym, Holding>);
-
-impl Disk for Records {
-    fn holdings(&self) -> Vec<(Pseudonym, Holding)> {
-        self.0.clone().into_iter().collect()
-    }
-
-    fn holding(&self, pseudonym: Pseudonym) -> Option<Holding> {
-        self.0.get(&pseudonym).cloned()
-    }
-}
 
 fn patient(number: usize) -> Pseudonym {
     let digest = Digest::of("patient", &[&number.to_be_bytes()]);
@@ -100,7 +88,7 @@ impl Recovery {
 
     fn empty_the_disk(&mut self) {
         self.site = holder(&self.script, Memory::default());
-        self.disk = Records::default();
+        self.disk = Records(BTreeMap::new());
         self.reconnect();
     }
 

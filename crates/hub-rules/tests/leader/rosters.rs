@@ -17,7 +17,7 @@ fn patients(numbers: Range<u128>) -> Vec<Pseudonym> {
     Vec::from_iter(BTreeSet::from_iter(pseudonyms))
 }
 
-struct Records(BTreeMap<Pseudonym, Holding>);
+pub struct Records(pub BTreeMap<Pseudonym, Holding>);
 
 impl Disk for Records {
     fn holdings(&self) -> Vec<(Pseudonym, Holding)> {
