@@ -15,4 +15,6 @@ Such a deposit leaves the ledger with a prefix that no trail has, so that a site
 
 **The cost.** Until the backlog is deposited, each start of that site reads all its deposits, and requests get 503 meanwhile. With the default reserve that is many gigabytes.
 
+**What the fix missed.** An outside test lost the ledger in that state, and then the site's disk. The site did not send earlier lines ahead again. Its next request now takes along all those since the site started. Older ones wait for the quota, since years of them could use up the one for requests. [Its script](../../tests/known_bugs/fixed/recovery_leaves_requests_with_one_copy_over_quota.py) is now a test.
+
 **A dead mirror** still leaves a request with one copy, and the status says so. A hospital sets a mirror so that no event leaves it, and one bad disk of two must not stop its requests.

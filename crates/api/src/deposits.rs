@@ -81,7 +81,7 @@ pub struct Deposits {
 impl Deposits {
     pub fn new(site: Site, office: Office) -> Self {
         Self {
-            last_id_ahead: Arc::new((1_000 * site.started_ms() as i64).into()),
+            last_id_ahead: Arc::default(),
             site,
             office,
             standing: Arc::default(),
@@ -239,14 +239,22 @@ impl Deposits {
         let found = self.compare(standing.clone()).await?;
         let known = standing.insert(found);
         let sent = [&self.last_id, &self.last_id_ahead].map(|id| id.load(Ordering::SeqCst));
+        if sent[1] >= event {
+            return Ok(());
+        }
+        // Ids follow the clock, in microseconds.
+        let after = sent
+            .into_iter()
+            .fold(1_000 * self.site.started_ms() as i64, i64::max);
         let mut ahead = Standing {
             unsent: VecDeque::new(),
-            undeposited: Undeposited::commitments_after(sent[0].max(sent[1]).min(event - 1)),
+            undeposited: Undeposited::commitments_after(after.min(event - 1)),
             ..known.clone()
         };
         let outcome = self.send(&mut ahead).await;
         known.deposited = ahead.deposited;
-        outcome.inspect(|()| _ = self.last_id_ahead.fetch_max(event, Ordering::SeqCst))
+        let reached = ahead.undeposited.after();
+        outcome.inspect(|()| _ = self.last_id_ahead.fetch_max(reached, Ordering::SeqCst))
     }
 
     /// A deposit for a reply, for a short while, and not while deposits are refused.
@@ -267,6 +275,12 @@ impl Deposits {
 
     async fn compare(&self, known: Option<Standing>) -> Result<Standing> {
         let deposited = self.deposited().await?;
+        // A ledger that was lost has lost what this process gave it.
+        for sent in [&self.last_id, &self.last_id_ahead] {
+            if sent.load(Ordering::SeqCst) > deposited.prefix.last_id {
+                sent.store(0, Ordering::SeqCst);
+            }
+        }
         let piece_sizes = known.as_ref().map(|known| known.piece_sizes);
         if let Some(known) = known.filter(|known| known.deposited == deposited) {
             return Ok(known);

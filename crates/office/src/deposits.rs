@@ -39,6 +39,11 @@ impl Undeposited {
         }
     }
 
+    /// The id after which they begin.
+    pub fn after(&self) -> i64 {
+        self.after
+    }
+
     /// The id up to which the ledger lacks no event at all, if this says.
     pub fn none_through(&self) -> Option<i64> {
         (!self.goes_ahead).then_some(self.after)
