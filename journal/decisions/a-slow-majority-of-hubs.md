@@ -36,6 +36,6 @@ Each step was run once, with three sites, three hubs and a lease of 27 s, and ev
 
 **Why a hub that sees every member needs no write.** A member that may have gone back stays down for 4 s. If none was silent for that long, none went back.
 
-**The test.** `test_an_erasure_completes_while_syncs_take_a_second_at_most_hubs` in `tests/test_half_alive.py` never got an answer before.
+**The test.** `test_an_erasure_completes_while_syncs_take_a_second_at_most_hubs` in `tests/test_half_alive.py` never got an answer before. [A script](../../tests/known_bugs/fixed/overload/slow_hubs_elect_no_leader.py) forces an election too, and then the way back. In such a run with syncs of 1.2 s, requests were taken again 82 s after the leader had died. None waited over 0.1 s while the members went back.
 
-**What is left.** A request waits 8 s for the ledger and the keepers, which is too little if every hub's syncs take 1.5 s. A restart of the members takes about 20 syncs, and a lease can end meanwhile. A hub that is down leaves the others with the limit of 4 s. None of this applies to an external etcd.
+**What is left.** A request waits 8 s for the ledger and the keepers, which is too little if every hub's syncs take 1.5 s. A restart of the members outlasts a lease. A hub that is down leaves the others with the limit of 4 s. None of this applies to an external etcd.
