@@ -7,6 +7,7 @@
 use std::fs;
 use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use tamsin_protocol::{Digest, LastPlace};
 
@@ -25,16 +26,24 @@ impl NewPlace {
         let folder = tamsin_files::folder_of(data_dir);
         let folder = folder.canonicalize().unwrap_or_else(|_| folder.into());
         let read = |path| fs::read(path).ok().filter(|it| !it.trim_ascii().is_empty());
-        // A container often has no id of its own, and then has its host's boot.
-        let machine = read("/etc/machine-id").or_else(|| read("/proc/sys/kernel/random/boot_id"));
-        let host = read("/proc/sys/kernel/hostname");
-        let is_known = machine.is_some();
-        let [machine, host] = [machine, host].map(Option::unwrap_or_default);
-        let parts = [&machine, &host, folder.as_os_str().as_encoded_bytes()];
-        let name = format!("{}\n", Digest::of("place of a hub", &parts));
-        let path = folder.join(NAME);
+        let (id, host) = (read("/etc/machine-id"), read("/proc/sys/kernel/hostname"));
+        // A container often has no id of its own. Only its host's boot then proves that it is the same.
+        let boot = id.is_none().then(|| {
+            fs::read_to_string("/proc/sys/kernel/random/boot_id")
+                .unwrap_or_else(|_| format!("{:?}", SystemTime::now()))
+        });
+        let [id, host] = [id, host].map(Option::unwrap_or_default);
+        let parts = [&id, &host, folder.as_os_str().as_encoded_bytes()];
+        let machine = Digest::of("place of a hub", &parts);
+        let name = format!("{machine}\n{}", boot.unwrap_or_default());
+        Self::named(folder.join(NAME), name)
+    }
+
+    /// The first line of `name` outlasts a reboot.
+    fn named(path: PathBuf, name: String) -> Option<Self> {
         let last = match tamsin_files::if_present(fs::read_to_string(&path)) {
-            Ok(Some(noted)) if is_known && noted == name => return None,
+            Ok(Some(noted)) if noted == name => return None,
+            Ok(Some(noted)) if noted.lines().next() == name.lines().next() => LastPlace::Unknown,
             Ok(None) => LastPlace::Unknown,
             _ => LastPlace::Elsewhere,
         };
@@ -54,6 +63,15 @@ impl NewPlace {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_reboot_of_a_machine_without_an_id_is_no_sure_move() {
+        let folder = tempfile::tempdir().unwrap();
+        let place = |name: &str| NewPlace::named(folder.path().join(NAME), name.into());
+        place("machine\nboot").unwrap().settle();
+        assert_eq!(place("machine\nnext").unwrap().last, LastPlace::Unknown);
+        assert_eq!(place("other\nboot").unwrap().last, LastPlace::Elsewhere);
+    }
 
     #[test]
     fn only_the_folder_in_which_a_hub_has_settled_is_its_place() {
