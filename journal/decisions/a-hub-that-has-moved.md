@@ -35,5 +35,6 @@ The price is that a backup from before a move waits even if it is restored in pl
 
 The second has a price. A container that gets another host name counts as moved, so a hospital that is down at its start holds up the fences.
 It also bred a bug, which another outside test found. A machine without an id went by its boot, so a plain reboot held every fence. If only the boot differs, the place now counts as unknown. A block copy on another such machine, with the same host name and path, is then seen only if a hospital shows a loss.
+That test also attached a snapshot of `data/` alone to a fresh folder, which passed for an upgrade and fenced wrongly. So `data/` has the note too, and either copy can show a move.
 
 **What is left.** A clone of a whole machine, with the same id, name and path, has no way to see that it is not the original.

@@ -2,7 +2,8 @@
 //!
 //! A folder on a machine holds one process. So a hub that was restored in its place knows that its earlier self is
 //! dead, and one that was restored anywhere else does not. The place is noted beside `data/`, so that it outlasts a
-//! loss of the ledger. A note that cannot be read counts as a move.
+//! loss of the ledger. It is noted in `data/` too, which may be a volume that moves alone. A note that cannot be
+//! read counts as a move.
 
 use std::fs;
 use std::io::Write;
@@ -15,7 +16,7 @@ const NAME: &str = "place";
 
 /// A place of which the hub's folder has no note.
 pub(crate) struct NewPlace {
-    path: PathBuf,
+    paths: [PathBuf; 2],
     name: String,
     pub(crate) last: LastPlace,
 }
@@ -36,26 +37,37 @@ impl NewPlace {
         let parts = [&id, &host, folder.as_os_str().as_encoded_bytes()];
         let machine = Digest::of("place of a hub", &parts);
         let name = format!("{machine}\n{}", boot.unwrap_or_default());
-        Self::named(folder.join(NAME), name)
+        Self::named([folder.join(NAME), data_dir.join(NAME)], name)
     }
 
     /// The first line of `name` outlasts a reboot.
-    fn named(path: PathBuf, name: String) -> Option<Self> {
-        let last = match tamsin_files::if_present(fs::read_to_string(&path)) {
-            Ok(Some(noted)) if noted == name => return None,
+    fn named(paths: [PathBuf; 2], name: String) -> Option<Self> {
+        let said = |path| match tamsin_files::if_present(fs::read_to_string(path)) {
+            Ok(Some(noted)) if noted == name => LastPlace::Here,
             Ok(Some(noted)) if noted.lines().next() == name.lines().next() => LastPlace::Unknown,
             Ok(None) => LastPlace::Unknown,
             _ => LastPlace::Elsewhere,
         };
-        Some(Self { path, name, last })
+        let said = paths.each_ref().map(said);
+        let place = |last| Self { paths, name, last };
+        match said {
+            [LastPlace::Here, LastPlace::Here] => None,
+            _ if said.contains(&LastPlace::Elsewhere) => Some(place(LastPlace::Elsewhere)),
+            _ if said.contains(&LastPlace::Here) => {
+                place(LastPlace::Here).settle();
+                None
+            }
+            _ => Some(place(LastPlace::Unknown)),
+        }
     }
 
     /// Call this once no hub can be left at the old place, as far as any hospital is concerned.
     pub(crate) fn settle(self) {
-        let draft = self.path.with_extension("new");
-        let write = |file: &mut fs::File| file.write_all(self.name.as_bytes());
-        if let Err(error) = tamsin_files::replace(&self.path, &draft, write) {
-            tracing::info!(%error, "cannot note where this hub runs, so a restore will count as a move");
+        for path in &self.paths {
+            let write = |file: &mut fs::File| file.write_all(self.name.as_bytes());
+            if let Err(error) = tamsin_files::replace(path, &path.with_extension("new"), write) {
+                tracing::info!(%error, ?path, "cannot note where this hub runs");
+            }
         }
     }
 }
@@ -67,7 +79,8 @@ mod tests {
     #[test]
     fn a_reboot_of_a_machine_without_an_id_is_no_sure_move() {
         let folder = tempfile::tempdir().unwrap();
-        let place = |name: &str| NewPlace::named(folder.path().join(NAME), name.into());
+        let paths = ["one", "other"].map(|name| folder.path().join(name));
+        let place = |name: &str| NewPlace::named(paths.clone(), name.into());
         place("machine\nboot").unwrap().settle();
         assert_eq!(place("machine\nnext").unwrap().last, LastPlace::Unknown);
         assert_eq!(place("other\nboot").unwrap().last, LastPlace::Elsewhere);
@@ -81,6 +94,13 @@ mod tests {
         NewPlace::of(&here.path().join("data")).unwrap().settle();
         fs::copy(here.path().join(NAME), elsewhere.path().join(NAME)).unwrap();
         assert_eq!(last(here.path()), None);
+        assert_eq!(last(elsewhere.path()), Some(LastPlace::Elsewhere));
+
+        // An emptied `data/` gets its note again, and then shows a move by itself.
+        fs::create_dir(here.path().join("data")).unwrap();
+        assert_eq!(last(here.path()), None);
+        fs::remove_file(elsewhere.path().join(NAME)).unwrap();
+        fs::rename(here.path().join("data"), elsewhere.path().join("data")).unwrap();
         assert_eq!(last(elsewhere.path()), Some(LastPlace::Elsewhere));
     }
 }
