@@ -38,4 +38,4 @@ Each step was run once, with three sites, three hubs and a lease of 27 s, and ev
 
 **The test.** `test_an_erasure_completes_while_syncs_take_a_second_at_most_hubs` in `tests/test_half_alive.py` never got an answer before. [A script](../../tests/known_bugs/fixed/overload/slow_hubs_elect_no_leader.py) forces an election too, and then the way back. In such a run with syncs of 1.2 s, requests were taken again 82 s after the leader had died. None waited over 0.1 s while the members went back.
 
-**What is left.** A request waits 8 s for the ledger and the keepers, which is too little if every hub's syncs take 1.5 s. A restart of the members outlasts a lease. A hub that is down leaves the others with the limit of 4 s. None of this applies to an external etcd.
+**What is left.** A request waits 8 s for the ledger and the keepers, which is too little if every hub's syncs take 1.5 s. A restart of the members outlasts a lease. A hub that is down leaves the others with the limit of 4 s. That is the likely reason why an outside test saw [no new leader in 90 s](../../tests/known_bugs/overload/dead_leader_is_not_replaced_while_followers_syncs_are_slow.py) when the dead one stayed down. It also found that the members kept their long timeout while one of five hubs was down. A member now goes back whenever the others are a quorum without it. None of this applies to an external etcd.

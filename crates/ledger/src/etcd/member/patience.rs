@@ -96,10 +96,11 @@ impl Supervisor {
             }
             let seen = self.lobby.look(&self.settings.members).await;
             let do_others_write = self.quorum(&seen).await.is_some();
-            let are_all_up = seen.iter().all(|&hub| hub == Presence::Serving);
+            let serving = seen.iter().filter(|&&hub| hub == Presence::Serving);
+            let can_be_spared = serving.count() > majority(seen.len());
             match longer {
                 Some(longer) if !do_others_write => return longer,
-                None if do_others_write && are_all_up => return ELECTION_TIMEOUT,
+                None if do_others_write && can_be_spared => return ELECTION_TIMEOUT,
                 _ => sleep(WATCH_EVERY).await,
             }
         }
