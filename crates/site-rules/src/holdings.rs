@@ -393,6 +393,11 @@ impl Holdings {
             .collect()
     }
 
+    pub(super) fn patient_of(&self, stay: Pseudonym) -> Option<Pseudonym> {
+        let mut held = self.held.range(stay.patient_range()).copied();
+        held.find(|id| !id.is_stay())
+    }
+
     /// Notes what the disk now holds, and returns the part that is news to the ledger.
     pub(super) fn confirm(&mut self, holdings: &[(Pseudonym, Holding)]) -> Vec<(Pseudonym, Seal)> {
         let mut seals = Vec::new();

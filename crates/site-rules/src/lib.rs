@@ -695,6 +695,11 @@ impl Site {
         self.core.holdings.enrolled(pseudonyms)
     }
 
+    /// The patient of a `stay`, if they are on the roster and not erased.
+    pub fn patient_of(&self, stay: Pseudonym) -> Option<Pseudonym> {
+        self.core.holdings.patient_of(stay)
+    }
+
     /// Whether the newest version that the site could open is installed, with all its members.
     pub fn has_all_members(&self) -> bool {
         self.core.versions.is_whole()
