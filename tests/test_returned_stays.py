@@ -150,6 +150,26 @@ def test_neither_an_earlier_copy_nor_a_strangers_nor_a_short_id_is_set_aside(hos
     assert (hospital.drafts(), hospital.learned()) == ([], 6)
 
 
+@pytest.mark.parametrize("past", ["a waiting request", "a stranger's erasure", "a lost disk"])
+def test_a_copy_that_was_stored_before_its_namesakes_erasure_remains(hospital: Hospital, past: str) -> None:
+    hospital.send("bob", "V-7781")
+    if past == "a stranger's erasure":
+        hospital.erase("bob", "V-7781")
+    hospital.send("emergency", "V-7781")
+    if past == "a waiting request":
+        request = {"stays": [{"patient_id": "emergency", "encounter_id": "V-7781"}], "draft_only": True}
+        assert hospital.net.call("site-1", "/v1/erasures/stays", json=request).status_code == 409
+    hospital.send("anna", "V-7781")
+    hospital.erase("emergency", "V-7781")
+    if past == "a lost disk":
+        hospital.net.lose_disk("site-1")
+        hospital.net.start("site-1").load("site-1", OTHERS)
+        hospital.send("anna", "V-7781")
+    before = (hospital.drafts(), hospital.learned())
+    hospital.merge()
+    assert (hospital.drafts(), hospital.learned()) == before
+
+
 def succeed(net: Federation, tmp_path: Path) -> Hospital:
     """Removes site-1, and starts its successor."""
     other, invitation, home = net.folder / "site-2", tmp_path / "invitation.json", tmp_path / "again"

@@ -14,3 +14,4 @@ Unlike in the first attempt, no compaction or load can use the room, each start 
 **The test.** `a_full_disk_holds_up_no_purge_of_a_stay` and `a_power_cut_while_the_reserve_is_used_costs_no_other_stay` in `crates/unlearn/src/tests/stays.rs`. The test of a purge that must wait now removes the reserve first.
 
 **The cost, and what is left.** Each site and mirror takes over 1 MiB more. The room is won back only once the disk has some again, so it lasts for about 20,000 records of the patients' other stays. A whole batch of a limit on age can need more, and then waits as before.
+A restart on a disk that is still full forfeits what is left of room that was begun, because only the process that made a segment may append to it.

@@ -88,16 +88,8 @@ pub struct Enforcement {
 pub struct ReturnedStays {
     /// For each stay that has had a draft, whether the disk is known to have it as set aside or as taken back.
     pub settled: Mutex<BTreeMap<Pseudonym, bool>>,
-    /// Found by the first load that needs them.
-    pub unnamed: Mutex<Option<UnnamedStays>>,
-}
-
-/// The erased stays whose names the trail lacks, as after an earlier release or a predecessor has erased them.
-pub struct UnnamedStays {
-    /// One of each patient.
-    pub stays: Vec<Pseudonym>,
-    /// Those of their patients whom a predecessor has.
-    pub inherited: BTreeSet<Pseudonym>,
+    /// The patients of the erased stays whose names the trail lacks, once a load has needed them.
+    pub patients_of_unnamed: Mutex<Option<BTreeSet<Pseudonym>>>,
 }
 
 /// The years of a limit that was previewed, the stays that it would remove, and the preview's review.

@@ -1,7 +1,7 @@
 //! Erased stays that may have come again under another id of their patient.
 //!
 //! The trail has the *name* of each stay that was to be erased, which is a hash of its encounter's id alone. It
-//! also has each *latecomer*: a stay of the same name that was stored later, under another patient. If those two
+//! also has each *latecomer*: a stay of the same name that was stored after the erasure, under another patient. If those two
 //! patients turn out to be one, the latecomer gets a draft. A copy that was there first gets none, since the office
 //! may have erased the other as the wrong one of the two.
 //!
@@ -21,6 +21,8 @@ use crate::{ListStage, Office, lock};
 const REFERENCE: &str = "Copy of an erased stay under a linked id of its patient";
 /// If more patients have such stays at once, they share one draft.
 const DRAFTS_MAX: usize = 100;
+/// An encounter's id that is erased under more patients names no one stay, and would make a latecomer of everybody's.
+const NAMESAKES_MAX: usize = 64;
 
 /// The stays that were to be erased, with their names. A clone is cheap, and does not change.
 #[derive(Clone, Default)]
@@ -40,10 +42,16 @@ impl StayNames {
         self.within(patient.patient_and_stays(), name)
     }
 
-    /// Whether this name is that of another patient's stay too.
-    pub fn is_shared(&self, name: Pseudonym) -> bool {
-        let mut stays = self.within(Pseudonym([0; 16])..=Pseudonym([u8::MAX; 16]), name);
-        stays.any(|stay| !name.patient_range().contains(&stay))
+    /// The stays of other patients with this name. There are none if so many share it that it tells nothing.
+    pub fn of_other_patients(&self, name: Pseudonym) -> Vec<Pseudonym> {
+        let all = self.within(Pseudonym([0; 16])..=Pseudonym([u8::MAX; 16]), name);
+        let others = all.filter(|stay| !name.patient_range().contains(stay));
+        let others = Vec::from_iter(others.take(NAMESAKES_MAX + 1));
+        if others.len() > NAMESAKES_MAX {
+            Vec::new()
+        } else {
+            others
+        }
     }
 
     /// Whether the trail has no name at all.
@@ -64,8 +72,10 @@ impl StayNames {
 #[derive(Default)]
 pub(crate) struct ReturnedStays {
     names: StayNames,
-    /// Each latecomer that has had no draft, with its names.
+    /// Each latecomer that has had no draft, with the stays of its name that were erased when it came.
     latecomers: BTreeMap<Pseudonym, BTreeSet<Pseudonym>>,
+    /// The pairs of stays that a load has ever found under two patients, each in order.
+    duplicates: BTreeSet<[Pseudonym; 2]>,
     /// The id of each stay's draft.
     drafts: BTreeMap<Pseudonym, String>,
 }
@@ -91,10 +101,11 @@ impl ReturnedStays {
                 }
             }
             (Action::ErasedEncountersSent, _) => {
-                for &[stay, name] in pairs.filter(|[stay, _]| !self.drafts.contains_key(stay)) {
-                    self.latecomers.entry(stay).or_default().insert(name);
+                for &[stay, erased] in pairs.filter(|[stay, _]| !self.drafts.contains_key(stay)) {
+                    self.latecomers.entry(stay).or_default().insert(erased);
                 }
             }
+            (Action::StaysDuplicated, _) => self.duplicates.extend(pairs),
             (Action::DraftOpened, Some(draft)) if is_drafted_by_site(event, REFERENCE) => {
                 for &stay in &event.pseudonyms {
                     self.latecomers.remove(&stay);
@@ -123,7 +134,7 @@ impl Office {
         lock(&self.register).returned_stays.names.clone()
     }
 
-    /// Notes that a load of `who` is about to store these latecomers, each with a name.
+    /// Notes that a load of `who` is about to store these latecomers, each with an erased stay of its name.
     pub fn note_latecomers(&self, who: &str, pairs: Vec<[Pseudonym; 2]>) {
         if let Some(event) = of_pairs(Action::ErasedEncountersSent, who, pairs) {
             self.append(&mut lock(&self.register), event, Urgency::Awaited);
@@ -135,14 +146,20 @@ impl Office {
         lock(&self.register).returned_stays.latecomers.len()
     }
 
-    /// Those of them whose ids lie in a range, each with its names.
-    pub fn latecomers(
-        &self,
-        ids: RangeInclusive<Pseudonym>,
-    ) -> Vec<(Pseudonym, BTreeSet<Pseudonym>)> {
+    /// Those of them whose ids lie in a range, each with every stay that was erased before it.
+    pub fn latecomers(&self, ids: RangeInclusive<Pseudonym>) -> Vec<[Pseudonym; 2]> {
         let register = lock(&self.register);
         let within = register.returned_stays.latecomers.range(ids);
-        within.map(|(&stay, names)| (stay, names.clone())).collect()
+        Vec::from_iter(within.flat_map(|(&stay, erased)| erased.iter().map(move |&it| [stay, it])))
+    }
+
+    /// Whether a load has found both these stays at once, before either was erased.
+    pub fn were_duplicates(&self, [one, other]: [Pseudonym; 2]) -> bool {
+        let pair = [one.min(other), one.max(other)];
+        lock(&self.register)
+            .returned_stays
+            .duplicates
+            .contains(&pair)
     }
 
     /// Opens a draft for each patient of those of `stays` that have never had one for this reason.

@@ -80,7 +80,7 @@ impl Site {
 
     /// Those of the `patients` whom a predecessor may hold, or may have held until it was emptied. A stay's id
     /// stands for its patient.
-    pub async fn held_by_predecessors(
+    pub(crate) async fn held_by_predecessors(
         &self,
         patients: BTreeSet<Pseudonym>,
     ) -> Result<BTreeSet<Pseudonym>, Error> {

@@ -152,6 +152,19 @@ impl Site {
         ))
     }
 
+    /// The patients of these stays, as far as the roster of this site or of a predecessor has them.
+    pub async fn enrolled_patients_of(
+        &self,
+        stays: BTreeSet<Pseudonym>,
+    ) -> Result<BTreeSet<Pseudonym>, Error> {
+        let mut patients = self.held_by_predecessors(stays.clone()).await?;
+        let own = self.with_rules(move |rules| {
+            Vec::from_iter(stays.into_iter().filter_map(|it| rules.patient_of(it)))
+        });
+        patients.extend(own.await?);
+        Ok(patients)
+    }
+
     /// Tries each stay that a load would store anew on the erased stays of the `others`, who are patients. Returns
     /// those that have its encounter's id, each with its name. A short id is not tried, since their systems are unknown.
     pub async fn name_erased_stays(
@@ -185,25 +198,22 @@ impl Site {
         .await?
     }
 
-    /// The stays that a load would store anew, and of which one name `is_erased_elsewhere`. Each comes with that name.
+    /// The stays that a load would store anew, each with every stay that is `erased_elsewhere` under one of its names.
     pub async fn latecomers(
         &self,
         patients: &[Pseudonym],
         stays: &[Stay],
         are_whole: bool,
-        is_erased_elsewhere: impl Fn(Pseudonym) -> bool,
+        erased_elsewhere: impl Fn(Pseudonym) -> Vec<Pseudonym>,
     ) -> Result<Vec<[Pseudonym; 2]>, Error> {
         let (names, mut found) = (self.stay_namer(), Vec::new());
         for (&patient, stay) in zip(patients, stays) {
             let names = names(&stay.patient, &stay.encounter, are_whole).into_iter();
-            let names = names.map(|name| patient.stay(name));
-            let names = BTreeSet::from_iter(names.filter(|&name| is_erased_elsewhere(name)));
-            if !names.is_empty() {
-                found.push((
-                    patient,
-                    Stay::named(stay.patient.clone(), stay.encounter.clone()),
-                    names,
-                ));
+            let namesakes =
+                BTreeSet::from_iter(names.flat_map(|name| erased_elsewhere(patient.stay(name))));
+            if !namesakes.is_empty() {
+                let stay = Stay::named(stay.patient.clone(), stay.encounter.clone());
+                found.push((patient, stay, namesakes));
             }
             // This runs on the threads that serve predictions.
             tokio::task::coop::consume_budget().await;
@@ -211,18 +221,18 @@ impl Site {
         if found.is_empty() {
             return Ok(Vec::new());
         }
-        let (patients, stays, names): (Vec<_>, Vec<_>, Vec<_>) = found.into_iter().collect();
+        let (patients, stays, namesakes): (Vec<_>, Vec<_>, Vec<_>) = found.into_iter().collect();
         let erased = self.erased_namesakes(&patients, &stays, are_whole).await?;
         let engine = Arc::clone(&self.engine);
         read_records(move || {
             let sent = || zip(&patients, &stays).map(|(&id, stay)| (id, stay.encounter.as_str()));
             let mut pairs = Vec::new();
-            for (((patient, encounter), names), (known, erased)) in
-                zip(zip(sent(), names), zip(engine.stays(sent())?, erased))
+            for (((patient, encounter), namesakes), (known, erased)) in
+                zip(zip(sent(), namesakes), zip(engine.stays(sent())?, erased))
             {
                 if known.is_empty() && erased.is_none() {
                     let id = engine.new_stay(patient, encounter);
-                    pairs.extend(names.into_iter().map(|name| [id, name]));
+                    pairs.extend(namesakes.into_iter().map(|erased| [id, erased]));
                 }
             }
             Ok(pairs)

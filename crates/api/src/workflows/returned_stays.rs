@@ -13,7 +13,7 @@ use tamsin_records::Stay;
 use tamsin_site::Returned;
 use tokio::time::sleep;
 
-use crate::app::{App, UnnamedStays};
+use crate::app::App;
 use crate::pools;
 use crate::problem::Result;
 
@@ -26,29 +26,26 @@ const EVERYONE: std::ops::RangeInclusive<Pseudonym> = Pseudonym([0; 16])..=Pseud
 /// Each new stay costs a hash for each patient who has an erased stay without a name, unless there are more.
 const UNNAMED_MAX: usize = 1_000;
 
+/// The patients of the erased stays whose names the trail lacks, as after an earlier release or a predecessor has erased them.
 async fn patients_of_unnamed(app: &App) -> Result<BTreeSet<Pseudonym>> {
-    let (mut cache, engine) = (app.returned_stays.unnamed.lock().await, app.site.engine());
-    let unnamed = match &mut *cache {
-        Some(unnamed) => unnamed,
-        unknown => {
-            let (erased, names) = (engine.erased_stays(), app.office.stay_names());
-            let mut stays = pools::bulk(move || {
-                let stays = erased.iter().filter(|&stay| !names.has(stay));
-                let stays = stays.dedup_by(|one, next| one.patient_range() == next.patient_range());
-                Vec::from_iter(stays.take(UNNAMED_MAX + 1))
-            })
-            .await;
-            if stays.len() > UNNAMED_MAX {
-                stays.clear();
-            }
-            let inherited = app
-                .site
-                .held_by_predecessors(stays.iter().copied().collect())
-                .await?;
-            unknown.insert(UnnamedStays { stays, inherited })
-        }
-    };
-    Ok(&engine.patients_of_stays(&unnamed.stays) | &unnamed.inherited)
+    let mut cache = app.returned_stays.patients_of_unnamed.lock().await;
+    if let Some(patients) = &*cache {
+        return Ok(patients.clone());
+    }
+    let is_caught_up = app.site.ensure_caught_up().await.is_ok();
+    let (erased, names) = (app.site.engine().erased_stays(), app.office.stay_names());
+    let mut stays = pools::bulk(move || {
+        let stays = erased.iter().filter(|&stay| !names.has(stay));
+        let stays = stays.dedup_by(|one, next| one.patient_range() == next.patient_range());
+        BTreeSet::from_iter(stays.take(UNNAMED_MAX + 1))
+    })
+    .await;
+    if stays.len() > UNNAMED_MAX {
+        stays.clear();
+    }
+    let patients = app.site.enrolled_patients_of(stays).await?;
+    *cache = is_caught_up.then(|| patients.clone());
+    Ok(patients)
 }
 
 /// Notes the names of these stored stays, which `who` is about to have erased without having their encounters' ids.
@@ -84,8 +81,24 @@ pub async fn before_load(
     if names.is_empty() {
         return Ok(Vec::new());
     }
-    let is_shared = move |name| names.is_shared(name);
-    let pairs = (app.site.latecomers(patients, stays, are_whole, is_shared)).await?;
+    let erased_elsewhere = |name| {
+        let mut namesakes = names.of_other_patients(name);
+        namesakes.retain(|&stay| app.site.engine().is_stay_erased(stay));
+        namesakes
+    };
+    let mut pairs = (app
+        .site
+        .latecomers(patients, stays, are_whole, erased_elsewhere))
+    .await?;
+    if pairs.iter().any(|&pair| app.office.were_duplicates(pair)) {
+        // A copy that was there before the erasure may be coming back after a loss.
+        let missing = app.site.missing().await?;
+        let may_lack_anyone = app.site.has_unknown_loss().await?;
+        let is_lost = |stay: Pseudonym| {
+            may_lack_anyone || missing.range(stay.patient_range()).next().is_some()
+        };
+        pairs.retain(|&pair| !(is_lost(pair[0]) && app.office.were_duplicates(pair)));
+    }
     let latecomers = Vec::from_iter(pairs.iter().map(|&[stay, _]| stay));
     if !pairs.is_empty() {
         app.office.note_latecomers(who, pairs);
@@ -162,26 +175,22 @@ async fn recover(app: &App) -> Result<()> {
 
 async fn look_at_all(app: &App) -> Result<()> {
     let latecomers = app.office.latecomers(EVERYONE).into_iter();
-    look_at(app, latecomers.map(|(stay, _)| stay)).await
+    look_at(app, latecomers.map(|[stay, _]| stay)).await
 }
 
-/// Opens a draft for each latecomer that is the same person's as an erased stay of its name. It looks at the
-/// patients who have these ids, or a stay with one of them.
+/// Opens a draft for each latecomer that is the same person's as a stay which was erased before it came. It looks
+/// at the patients who have these ids, or a stay with one of them.
 async fn look_at(app: &App, ids: impl Iterator<Item = Pseudonym>) -> Result<()> {
-    let (engine, names) = (app.site.engine(), app.office.stay_names());
     let latecomers_of = |id: Pseudonym| app.office.latecomers(id.patient_and_stays());
-    let stays = ids.filter_map(|id| Some(latecomers_of(id).first()?.0));
-    let patients = Vec::from_iter(engine.patients_of_stays(&Vec::from_iter(stays)));
+    let one_each = ids.unique_by(|id| *id.patient_and_stays().start());
+    let stays = one_each.filter_map(|id| Some(latecomers_of(id).first()?[0]));
+    let patients = Vec::from_iter(app.site.engine().patients_of_stays(&Vec::from_iter(stays)));
     let mut returned = BTreeSet::new();
     for (&patient, person) in zip(&patients, app.site.ids_of_persons(&patients).await?) {
-        for (stay, its_names) in latecomers_of(patient) {
-            let others = person.iter().filter(|&&other| other != patient);
-            let mut namesakes = itertools::iproduct!(others, &its_names)
-                .flat_map(|(&other, &name)| names.stays(other, name));
-            if namesakes.any(|namesake| engine.is_stay_erased(namesake)) {
-                returned.insert(stay);
-            }
-        }
+        let person = BTreeSet::from_iter(person);
+        let mut pairs = latecomers_of(patient);
+        pairs.retain(|[_, erased]| person.range(erased.patient_range()).next().is_some());
+        returned.extend(pairs.into_iter().map(|[stay, _]| stay));
     }
     draft(app, returned).await?;
     settle(app).await

@@ -311,7 +311,7 @@ pub enum Action {
     LossDismissed,
     /// The site noted how to recognise stays that are erased or are to be, under any patient. Each stay's id is followed by a keyed hash of its encounter's id.
     StaysNamed,
-    /// Someone sent new stays whose encounters' ids are those of other patients' erased stays. They are listed in the same way.
+    /// Someone sent new stays whose encounters' ids are those of other patients' erased stays. Each one's id is followed by that of such a stay.
     ErasedEncountersSent,
 }
 
