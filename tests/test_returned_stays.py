@@ -118,13 +118,16 @@ def test_lost_disks_change_nothing(hospital: Hospital) -> None:
     assert hospital.ask("/v1/records/missing", {"patient_ids": ["anna"]})["missing"] == [False]
 
 
-def test_a_stay_that_left_for_its_age_is_recognised_too(hospital: Hospital) -> None:
-    hospital.send("emergency", "V-7781", day="2001-01-01")
-    hospital.ask("/v1/retention/limit", {"years": 5, "stays_shown": 1})
+def test_a_limit_on_age_leaves_a_name_and_takes_a_stay_that_is_set_aside(hospital: Hospital) -> None:
+    hospital.send("emergency", "V-07781", day="1991-01-01")
+    hospital.ask("/v1/retention/limit", {"years": 30, "stays_shown": 1})
     eventually(lambda: hospital.learned() == 0)
-    hospital.send("anna", "V-7781")
+    hospital.ask("/v1/retention/limit", {"years": None})
+    hospital.send("anna", "V-7781", day="2020-01-01")
     hospital.merge()
-    assert (len(hospital.drafts()), hospital.learned()) == (1, 0)
+    assert (len(hospital.drafts()), hospital.learned(), hospital.stored()) == (1, 0, 2)
+    hospital.ask("/v1/retention/limit", {"years": 1, "stays_shown": 1})
+    eventually(lambda: hospital.stored() == 0)
 
 
 def test_the_next_start_finds_a_link_that_another_hospital_has_made(federation: Callable[..., Federation]) -> None:

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use tamsin_client::shapes::{Action, Event};
 use tamsin_protocol::Pseudonym;
 
-use crate::register::Register;
+use crate::register::{List, Register};
 use crate::replicas::Urgency;
 use crate::{Office, lock};
 
@@ -51,6 +51,13 @@ impl Duplicates {
 /// Whether the site itself is the event's author, under this `reference`.
 pub(crate) fn is_drafted_by_site(event: &Event, reference: &str) -> bool {
     (event.who.as_deref(), event.reference.as_deref()) == (Some(AUTHOR), Some(reference))
+}
+
+impl List {
+    /// Whether the site has drafted these stays by itself.
+    pub fn is_by_site(&self) -> bool {
+        self.request.requested_by == AUTHOR
+    }
 }
 
 impl Office {

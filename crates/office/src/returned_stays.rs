@@ -21,7 +21,7 @@ use crate::{ListStage, Office, lock};
 const REFERENCE: &str = "Copy of an erased stay under a linked id of its patient";
 /// If more patients have such stays at once, they share one draft.
 const DRAFTS_MAX: usize = 100;
-/// An encounter's id that is erased under more patients names no one stay, and would make a latecomer of everybody's.
+/// An encounter's id that is erased under more patients, or that comes later under more, names no one stay, and would make a latecomer of everybody's.
 const NAMESAKES_MAX: usize = 64;
 
 /// The stays that were to be erased, with their names. A clone is cheap, and does not change.
@@ -74,6 +74,8 @@ pub(crate) struct ReturnedStays {
     names: StayNames,
     /// Each latecomer that has had no draft, with the stays of its name that were erased when it came.
     latecomers: BTreeMap<Pseudonym, BTreeSet<Pseudonym>>,
+    /// How many latecomers each erased stay has had.
+    counts: BTreeMap<Pseudonym, usize>,
     /// The pairs of stays that a load has ever found under two patients, each in order.
     duplicates: BTreeSet<[Pseudonym; 2]>,
     /// The id of each stay's draft.
@@ -102,7 +104,8 @@ impl ReturnedStays {
             }
             (Action::ErasedEncountersSent, _) => {
                 for &[stay, erased] in pairs.filter(|[stay, _]| !self.drafts.contains_key(stay)) {
-                    self.latecomers.entry(stay).or_default().insert(erased);
+                    let is_new = self.latecomers.entry(stay).or_default().insert(erased);
+                    *self.counts.entry(erased).or_default() += usize::from(is_new);
                 }
             }
             (Action::StaysDuplicated, _) => self.duplicates.extend(pairs),
@@ -135,10 +138,33 @@ impl Office {
     }
 
     /// Notes that a load of `who` is about to store these latecomers, each with an erased stay of its name.
-    pub fn note_latecomers(&self, who: &str, pairs: Vec<[Pseudonym; 2]>) {
+    pub fn note_latecomers(&self, who: &str, mut pairs: Vec<[Pseudonym; 2]>) {
+        let (mut register, mut counts) = (lock(&self.register), BTreeMap::new());
+        let known = &register.returned_stays;
+        pairs.retain(|[stay, erased]| {
+            if known
+                .latecomers
+                .get(stay)
+                .is_some_and(|all| all.contains(erased))
+            {
+                return false;
+            }
+            let earlier = || known.counts.get(erased).copied().unwrap_or(0);
+            let count = counts.entry(*erased).or_insert_with(earlier);
+            *count += 1;
+            *count <= NAMESAKES_MAX
+        });
         if let Some(event) = of_pairs(Action::ErasedEncountersSent, who, pairs) {
-            self.append(&mut lock(&self.register), event, Urgency::Awaited);
+            self.append(&mut register, event, Urgency::Awaited);
         }
+    }
+
+    /// Whether the trail would note another latecomer to this `erased` stay.
+    pub fn takes_latecomer_to(&self, erased: Pseudonym) -> bool {
+        let counts = &lock(&self.register).returned_stays.counts;
+        counts
+            .get(&erased)
+            .is_none_or(|&count| count < NAMESAKES_MAX)
     }
 
     /// How many latecomers have had no draft.

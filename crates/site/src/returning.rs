@@ -116,9 +116,16 @@ impl Site {
         move |patient, encounter, is_whole| {
             let id = Encounter::of(encounter);
             match id.plain() {
-                Some(plain) => [Encounter::of(&plain), id]
-                    .map(|id| secret.encounter_name(id))
-                    .into(),
+                Some(plain) => {
+                    let names = [Encounter::of(&plain), id].map(|id| secret.encounter_name(id));
+                    // Stored records have no other name that covers several spellings.
+                    let patient = match is_whole {
+                        true => with_permanent_system(&systems, patient),
+                        false => patient.clone(),
+                    };
+                    let likeness = secret.likeness_by_id(&Stay::named(patient, encounter.into()));
+                    names.into_iter().chain(likeness.map(u128::from)).collect()
+                }
                 None if is_whole => {
                     vec![secret.visit_of(&with_permanent_system(&systems, patient), id.as_str())]
                 }

@@ -98,6 +98,12 @@ impl Chart {
         first.chain(later.flatten()).copied()
     }
 
+    /// Each stay with the [likeness of its id](Secret::likeness_by_id), if it has one.
+    pub fn likenesses_by_id(&self) -> impl Iterator<Item = (u128, Likeness)> {
+        let stays = self.history.later_likenesses.iter();
+        stays.filter_map(|(&stay, all)| Some((stay, *all.last().filter(|&&last| last >= BY_ID)?)))
+    }
+
     /// The stays whose likeness an earlier release has noted, and that were not sent since.
     pub fn stays_with_earlier_likeness(&self) -> impl Iterator<Item = u128> {
         let stays = self.history.likenesses.keys().copied();

@@ -275,7 +275,9 @@ async fn erase_old_stays(app: &App) -> Result<Option<String>> {
         let today = today(app).await?.to_string();
         let judgement = Judgement::now(app).await?;
         judgement.withdraw_stale(app).await?;
-        let lists = app.office.open_lists();
+        let mut lists = app.office.open_lists();
+        // Whoever's a copy turns out to be, it is too old to keep.
+        lists.retain(|(_, list)| !list.is_by_site());
         let waiting = lists.iter().flat_map(|(_, list)| list.patients.all());
         let waiting: HashSet<_> = waiting.collect();
         let is_new = |id: &Pseudonym| !asked.contains(id) && !waiting.contains(id);

@@ -83,7 +83,9 @@ pub async fn before_load(
     }
     let erased_elsewhere = |name| {
         let mut namesakes = names.of_other_patients(name);
-        namesakes.retain(|&stay| app.site.engine().is_stay_erased(stay));
+        namesakes.retain(|&stay| {
+            app.site.engine().is_stay_erased(stay) && app.office.takes_latecomer_to(stay)
+        });
         namesakes
     };
     let mut pairs = (app

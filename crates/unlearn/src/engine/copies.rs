@@ -69,7 +69,14 @@ impl Engine {
         let mut found = Vec::new();
         for patient in self.patients_of_stays(&Vec::from_iter(stays.iter().copied())) {
             for chart in self.resources.charts(patient)? {
-                let names = chart.history.names.into_iter().chain(chart.history.visits);
+                let plain =
+                    Vec::from_iter(chart.likenesses_by_id().map(|(key, it)| (key, it.into())));
+                let names = chart
+                    .history
+                    .names
+                    .into_iter()
+                    .chain(chart.history.visits)
+                    .chain(plain);
                 let names = names.map(|(key, name)| (patient.stay(key), name));
                 found.extend(names.filter(|(stay, _)| stays.contains(stay)));
             }

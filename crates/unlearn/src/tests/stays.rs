@@ -89,7 +89,8 @@ fn a_full_disk_holds_up_no_purge_of_a_stay() {
             }
             for &stay in some {
                 site.erase([stay]);
-                site.run_until(|site| site.purged.contains(&stay));
+                site.remove_stays();
+                site.run_all_but_replays();
                 assert!(!on_disk(&site.disk).contains(&stay));
             }
             site.disk.set_free_bytes(None);
@@ -99,6 +100,25 @@ fn a_full_disk_holds_up_no_purge_of_a_stay() {
         site.restart(Some(site.disk.after_power_loss(1)));
         site.settle();
         assert_eq!(site.contribution, Some(setup.twin_of(0..14).contribution));
+    }
+}
+
+/// A known issue: see `journal/bugs/full_disk_holds_up_the_purge_of_a_stay.md`.
+#[test]
+#[should_panic(expected = "the second stay is purged")]
+fn a_restart_on_a_full_disk_keeps_the_rest_of_the_reserve() {
+    let stays = [FURTHER_STAY, STAY];
+    let mut site = Stepped::holding(&Setup::subtracted(1, 1), (0..12).chain(stays));
+    site.disk.crowd();
+    for (stay, which) in std::iter::zip(stays, ["first", "second"]) {
+        site.erase([stay]);
+        site.remove_stays();
+        site.run_all_but_replays();
+        assert!(
+            !on_disk(&site.disk).contains(&stay),
+            "the {which} stay is purged"
+        );
+        site.restart(None);
     }
 }
 
