@@ -71,6 +71,18 @@ fn an_erased_stay_leaves_the_model_of_a_twin_and_is_never_stored_again() {
 /// The name of the room that is set aside for the purges of stays.
 const RESERVE: &str = "/data/records-reserve";
 
+/// Erases the stay. On a disk that stays full the retries never end, so only so many steps are taken.
+fn is_purged_without_replays(site: &mut Stepped, stay: Person) -> bool {
+    site.erase([stay]);
+    for _ in 0..200 {
+        match site.jobs.iter().position(|job| !job.bulk) {
+            Some(job) => site.advance(job),
+            None => _ = site.remove_stays() || site.wait(),
+        }
+    }
+    site.purged.contains(&stay) && !on_disk(&site.disk).contains(&stay)
+}
+
 #[test]
 fn a_full_disk_holds_up_no_purge_of_a_stay() {
     let setup = Setup::subtracted(1, 1);
@@ -88,10 +100,7 @@ fn a_full_disk_holds_up_no_purge_of_a_stay() {
                 site.restart(None);
             }
             for &stay in some {
-                site.erase([stay]);
-                site.remove_stays();
-                site.run_all_but_replays();
-                assert!(!on_disk(&site.disk).contains(&stay));
+                assert!(is_purged_without_replays(&mut site, stay));
             }
             site.disk.set_free_bytes(None);
             site.load([newcomer], 0);
@@ -111,13 +120,8 @@ fn a_restart_on_a_full_disk_keeps_the_rest_of_the_reserve() {
     let mut site = Stepped::holding(&Setup::subtracted(1, 1), (0..12).chain(stays));
     site.disk.crowd();
     for (stay, which) in std::iter::zip(stays, ["first", "second"]) {
-        site.erase([stay]);
-        site.remove_stays();
-        site.run_all_but_replays();
-        assert!(
-            !on_disk(&site.disk).contains(&stay),
-            "the {which} stay is purged"
-        );
+        let is_purged = is_purged_without_replays(&mut site, stay);
+        assert!(is_purged, "the {which} stay is purged");
         site.restart(None);
     }
 }
