@@ -118,13 +118,16 @@ def test_lost_disks_change_nothing(hospital: Hospital) -> None:
     assert hospital.ask("/v1/records/missing", {"patient_ids": ["anna"]})["missing"] == [False]
 
 
-def test_a_stay_that_left_for_its_age_is_recognised_too(hospital: Hospital) -> None:
-    hospital.send("emergency", "V-7781", day="2001-01-01")
-    hospital.ask("/v1/retention/limit", {"years": 5, "stays_shown": 1})
+def test_a_limit_on_age_leaves_a_name_and_takes_a_stay_that_is_set_aside(hospital: Hospital) -> None:
+    hospital.send("emergency", "V-07781", day="1991-01-01")
+    hospital.ask("/v1/retention/limit", {"years": 30, "stays_shown": 1})
     eventually(lambda: hospital.learned() == 0)
-    hospital.send("anna", "V-7781")
+    hospital.ask("/v1/retention/limit", {"years": None})
+    hospital.send("anna", "V-7781", day="2020-01-01")
     hospital.merge()
-    assert (len(hospital.drafts()), hospital.learned()) == (1, 0)
+    assert (len(hospital.drafts()), hospital.learned(), hospital.stored()) == (1, 0, 2)
+    hospital.ask("/v1/retention/limit", {"years": 1, "stays_shown": 1})
+    eventually(lambda: hospital.stored() == 0)
 
 
 def test_the_next_start_finds_a_link_that_another_hospital_has_made(federation: Callable[..., Federation]) -> None:
@@ -148,6 +151,26 @@ def test_neither_an_earlier_copy_nor_a_strangers_nor_a_short_id_is_set_aside(hos
     hospital.merge()
     assert hospital.send("anna", "V-7781")["unchanged"] == 2
     assert (hospital.drafts(), hospital.learned()) == ([], 6)
+
+
+@pytest.mark.parametrize("past", ["a waiting request", "a stranger's erasure", "a lost disk"])
+def test_a_copy_that_was_stored_before_its_namesakes_erasure_remains(hospital: Hospital, past: str) -> None:
+    hospital.send("bob", "V-7781")
+    if past == "a stranger's erasure":
+        hospital.erase("bob", "V-7781")
+    hospital.send("emergency", "V-7781")
+    if past == "a waiting request":
+        request = {"stays": [{"patient_id": "emergency", "encounter_id": "V-7781"}], "draft_only": True}
+        assert hospital.net.call("site-1", "/v1/erasures/stays", json=request).status_code == 409
+    hospital.send("anna", "V-7781")
+    hospital.erase("emergency", "V-7781")
+    if past == "a lost disk":
+        hospital.net.lose_disk("site-1")
+        hospital.net.start("site-1").load("site-1", OTHERS)
+        hospital.send("anna", "V-7781")
+    before = (hospital.drafts(), hospital.learned())
+    hospital.merge()
+    assert (hospital.drafts(), hospital.learned()) == before
 
 
 def succeed(net: Federation, tmp_path: Path) -> Hospital:

@@ -71,6 +71,18 @@ fn an_erased_stay_leaves_the_model_of_a_twin_and_is_never_stored_again() {
 /// The name of the room that is set aside for the purges of stays.
 const RESERVE: &str = "/data/records-reserve";
 
+/// Erases the stay. On a disk that stays full the retries never end, so only so many steps are taken.
+fn is_purged_without_replays(site: &mut Stepped, stay: Person) -> bool {
+    site.erase([stay]);
+    for _ in 0..200 {
+        match site.jobs.iter().position(|job| !job.bulk) {
+            Some(job) => site.advance(job),
+            None => _ = site.remove_stays() || site.wait(),
+        }
+    }
+    site.purged.contains(&stay) && !on_disk(&site.disk).contains(&stay)
+}
+
 #[test]
 fn a_full_disk_holds_up_no_purge_of_a_stay() {
     let setup = Setup::subtracted(1, 1);
@@ -88,9 +100,7 @@ fn a_full_disk_holds_up_no_purge_of_a_stay() {
                 site.restart(None);
             }
             for &stay in some {
-                site.erase([stay]);
-                site.run_until(|site| site.purged.contains(&stay));
-                assert!(!on_disk(&site.disk).contains(&stay));
+                assert!(is_purged_without_replays(&mut site, stay));
             }
             site.disk.set_free_bytes(None);
             site.load([newcomer], 0);
@@ -99,6 +109,20 @@ fn a_full_disk_holds_up_no_purge_of_a_stay() {
         site.restart(Some(site.disk.after_power_loss(1)));
         site.settle();
         assert_eq!(site.contribution, Some(setup.twin_of(0..14).contribution));
+    }
+}
+
+/// A known issue: see `journal/bugs/full_disk_holds_up_the_purge_of_a_stay.md`.
+#[test]
+#[should_panic(expected = "the second stay is purged")]
+fn a_restart_on_a_full_disk_keeps_the_rest_of_the_reserve() {
+    let stays = [FURTHER_STAY, STAY];
+    let mut site = Stepped::holding(&Setup::subtracted(1, 1), (0..12).chain(stays));
+    site.disk.crowd();
+    for (stay, which) in std::iter::zip(stays, ["first", "second"]) {
+        let is_purged = is_purged_without_replays(&mut site, stay);
+        assert!(is_purged, "the {which} stay is purged");
+        site.restart(None);
     }
 }
 
