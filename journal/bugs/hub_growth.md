@@ -32,3 +32,15 @@ With it, at 22 loads a second, the follower had grown by 1.4 MB after 10 minutes
 
 The state by itself does level off. In one run of the growth test with 8 million entries, it took 4.8 MB at half a million, 9.8 at two million, 11.4 at four, and 11.65 at both seven and eight.
 We have not run a real hub until those bounds were reached, so **level memory is argued and not shown**. We have no test that fails for what remains.
+
+**Leak or cache, with the database.** The check showed 684 MB a day at df2351fd. We then profiled a follower's heap under 18 loads a second. It grew from 2.28 to 2.85 MB in 116 s.
+
+| what grew | kB | its bound |
+|---|---|---|
+| The newest rows of the Merkle tree | 346 | 4 MB, after 65,000 entries |
+| The newest rows of other lists, such as the entries' times | 74 | 1 MB for the times, and less for the others |
+| The archive's index of its newest segment | 49 | one segment |
+| The new patients' rows, and the tables' last rows | about 80 | fixed numbers of rows for each table |
+| A queue of the client of etcd | 21 | not traced |
+
+So 96% of it is caches that are filling, and two minutes are far too short for that check. We changed nothing, and have still not run a hub until they are full.

@@ -24,7 +24,7 @@ We built only the first and the chosen ones. The others failed on paper.
 ## The rule for lists
 
 A list has a name, which follows from its sender, its case and its ids. If it was previewed, the name follows from what was shown instead of the ids, so the parts of a long list share it.
-Each step that is not the last notes the positions that it has given out (`Event::ListStep`). Erasures and words at those positions are hidden while the list's later orders are judged or previewed (`Identities::before`).
+Each of its steps notes the positions that it has given out (`Event::ListStep`). Erasures and words at those positions are hidden while the list's later orders are judged or previewed (`Identities::before`).
 So neither the leader nor the site remembers anything. A new leader, a lost reply, a restarted site and a client's repeat all find the note, for an hour after the last step.
 
 An order for an identifier that an earlier step took along widens that step's request, as it would within one step. That request follows nothing which was said after it. Whatever others say between two steps counts against a match, so it can still spare a stranger.
@@ -45,9 +45,13 @@ From then on they count as erased for a cancellation, and the leader carries the
 
 - We expected to hide the remarks that earlier steps leave on feeds' links too. The test found no history in which they matter.
 - We first listed the persons of one step in the order of their orders. An earlier step's erasure then took the person of a later request, which a recovery cannot derive again. The test found that once it also lost the ledger.
+- We first let an earlier step's request follow any pair that had a word from before it. The simulator found a merge that was undone, and said again between two steps.
+- We first hid the earlier steps from every preview of the list. An outside test sent a finished list again, and its preview showed a later chart that the leader then rightly left alone. Both now follow one rule (`Identities::may_follow`), and the test compares them.
+- We looked only at who is erased. The same outside test found a number that said `not_found`, because an earlier step had erased its chart. The state now keeps where the list of each later step began.
 
 ## What is left
 
+- An erasure's person is fixed by its own step. So an earlier step's erasure can count fewer `identifiers` than it would uncut, and then names the others' holders as another request's.
 - The keepers have no copy of these notes. If the ledger is lost between two steps, the rest is a request of its own, and what it no longer reaches waits in drafts. The rest of an approval can then be cancelled. Neither request had been acknowledged.
 - The same holds for a list that is sent again after more than an hour.
 - The parts of a list of over 50,000 ids that nobody has previewed are separate requests.

@@ -21,7 +21,17 @@
 
 ## What it gains
 
-FIGURES
+These are three runs of the script at 9958cf60, on an idle machine of 32 cores, with a flood of 15 s. The hubs and the sites share that machine, and no line is slowed. Most ids of each list are held by nobody.
+
+| | first run | second | third |
+|---|---|---|---|
+| The best rate, lists a minute | 183 | 171 | 174 |
+| Lists sent; completed | 458; 54 | 428; 61 | 436; 59 |
+| Their rate, as a share of the best | 87% | 105% | 103% |
+| A refusal, median and p90, s | 0.03, 0.09 | 0.03, 0.08 | 0.03, 0.08 |
+| The longest time without a single erasure's 202, with the client's pause of 1 s | 1.7 | 1.6 | 1.6 |
+
+The best rate comes from three senders in 6 s, so it is no true peak. On a busy machine, one run reached only 68%. We did not time the earlier commit on the idle machine, nor each change by itself, nor 400 hospitals.
 
 ## What it costs
 

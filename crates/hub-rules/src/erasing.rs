@@ -372,20 +372,9 @@ impl EntryBuilder<'_> {
             Some(_) => identities.reach_of_approval(order.pseudonym),
             None => identities.reach(order.pseudonym),
         };
-        // The request of an earlier step follows nothing that was said after it, and no request goes on from another's.
-        let was_said = |ends| {
-            let pair = basis.links.pair(ends);
-            pair.has_full_link() && pair.is_followed_at(position)
-                || pair.standing().any(|it| it.position.precedes(position))
-                    && pair.evidence().all(|it| it.position.precedes(position))
-        };
-        let may_follow = |[from, to]: [Pseudonym; 2]| {
-            let ends = ends(from, to);
-            (self.request_for(batch, from)).is_none_or(|cause| cause.position == position)
-                && match ends.map(|end| reached.word_for(ends, end)) {
-                    [None, None] => was_said(ends),
-                    words => words.into_iter().flatten().all(|it| was_said(it.ends)),
-                }
+        let may_follow = |way @ [from, _]: [Pseudonym; 2]| {
+            (batch.latest.get(&from)).is_none_or(|cause| cause.position == position)
+                && identities.may_follow(&reached, way, Some(position))
         };
         let ways = reached.ways_from(order.pseudonym, |way @ [_, to]| {
             (order.reviewed.as_ref()).is_none_or(|shown| shown.contains(&to))

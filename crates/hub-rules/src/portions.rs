@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, HashSet};
 
 use itertools::Itertools;
 use tamsin_protocol::{
-    ApprovedOrder, Call, ErasureOrder, Event, ListStep, Position, Pseudonym, SiteId,
+    ApprovedOrder, Call, ErasureOrder, Event, InList, ListStep, Position, Pseudonym, SiteId,
 };
 use tamsin_state::{EarlierSteps, Identities};
 
@@ -112,11 +112,12 @@ impl EntryBuilder<'_> {
         steps
     }
 
-    /// Notes that `orders` were taken at the position `first`, if their list goes on. Without numbers, an erasure
+    /// Notes that `orders` were taken at the position `first`, if their list takes several steps. Without numbers, an erasure
     /// has no bearing on whom a later one reaches.
     pub(super) fn note_step(&mut self, site: SiteId, orders: &[ErasureOrder], first: Position) {
         let list = orders.last().and_then(|order| order.occasion.list);
-        if let Some(list) = list.filter(|list| !list.is_last && self.links.may_have_numbers()) {
+        let is_cut = |list: &InList| !list.is_last || !self.earlier_steps(site, orders).is_empty();
+        if let Some(list) = list.filter(|list| self.links.may_have_numbers() && is_cut(list)) {
             self.events.push(Event::ListStep(ListStep {
                 site,
                 list: list.name,

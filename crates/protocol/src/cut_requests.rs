@@ -1,4 +1,4 @@
-//! What the ledger keeps of a request that takes the leader several steps, so that the cuts decide nothing.
+//! What the ledger keeps of a request that takes the leader several steps, so that the cuts do not decide who is erased.
 
 use serde::{Deserialize, Serialize};
 
@@ -39,7 +39,7 @@ impl InList {
     }
 }
 
-/// One step of a list that goes on. Its later orders are judged as if this step had not been taken.
+/// One of several steps of a list. Its later orders are judged as if this step had not been taken.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ListStep {
     /// The site that has sent the list.

@@ -394,7 +394,7 @@ pub enum Event {
     /// Erasures stop waiting for the roster of this removed hospital, and name it as unsure until it gives that back.
     /// This is of the fourth vocabulary.
     WriteOff { site: SiteId },
-    /// The list whose orders precede this goes on. This is of the fourth vocabulary.
+    /// The list whose orders precede this takes several steps. This is of the fourth vocabulary.
     ListStep(crate::ListStep),
     /// What is left of the approvals whose orders precede this. This is of the fourth vocabulary.
     Approved(Vec<crate::ApprovedOrder>),

@@ -254,10 +254,7 @@ impl State {
                 self.amend_those_linked(now, links);
             }
             Event::LongRequest(request) => self.persons.take_rows(log_index, request),
-            Event::ListStep(step) => {
-                self.persons.note_position(step.last);
-                self.persons.cut_requests.note_step(now.time_ms, step);
-            }
+            Event::ListStep(step) => self.persons.note_list_step(now.time_ms, step),
             Event::Approved(orders) => (self.persons.cut_requests.approved).extend(orders.clone()),
             &Event::Case(position, case) => self.persons.cases.insert(position, case),
             Event::BeginEra => {}

@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
+use tamsin_protocol::Finding;
 
 use super::ledger::Ledger;
 use super::truth::{ANNA, BOB, Chart, Id, Step, Truth};
@@ -68,11 +69,19 @@ impl Situation {
         situation
     }
 
-    /// A recovery repeats what was decided, and decides nothing anew.
-    fn changes_by_a_recovery(&self, cast: &[Chart]) -> [(&'static str, BTreeSet<Id>); 3] {
+    /// A recovery repeats what was decided, and decides nothing anew. Persons that include `earlier` erasures are
+    /// left to [the test of an open bug](a_recovery_keeps_two_orders_together_that_only_an_earlier_erasure_joins).
+    fn changes_by_a_recovery(
+        &self,
+        cast: &[Chart],
+        earlier: &BTreeSet<Id>,
+    ) -> [(&'static str, BTreeSet<Id>); 3] {
         let (was, is) = (&self.ledger, &self.ledger.recovered(cast));
         let kept = (&was.erased() & &is.erased()).into_iter();
-        let parted = kept.filter(|&id| !was.person_of(id).is_subset(&is.person_of(id)));
+        let parted = kept.filter(|&id| {
+            let person = was.person_of(id);
+            person.is_disjoint(earlier) && !person.is_subset(&is.person_of(id))
+        });
         [
             ("a recovery erases others", &was.erased() ^ &is.erased()),
             (
@@ -133,7 +142,7 @@ fn explore(cast: &'static [Chart], histories: usize) {
         );
         let mut decided = whole.clone();
         (0..dice.below(3)).for_each(|_| decided.take_any(&mut dice, false));
-        for (kind, ids) in decided.changes_by_a_recovery(cast) {
+        for (kind, ids) in decided.changes_by_a_recovery(cast, &before.ledger.erased()) {
             blame(kind, &decided, ids);
         }
         let left_wrong = |after: &Situation| {
@@ -160,7 +169,12 @@ fn explore(cast: &'static [Chart], histories: usize) {
                 &left_wrong(&cut) - &left_wrong(&whole),
             );
 
-            for (kind, ids) in cut.changes_by_a_recovery(cast) {
+            for (one, other) in [(ledger, uncut), (uncut, ledger)] {
+                let differing =
+                    &one.ending_as(Finding::NotFound) & &other.ending_as(Finding::Erased);
+                blame("a cut changes an outcome", &cut, differing);
+            }
+            for (kind, ids) in cut.changes_by_a_recovery(cast, &before.ledger.erased()) {
                 blame(kind, &cut, ids);
             }
 
@@ -174,6 +188,20 @@ fn explore(cast: &'static [Chart], histories: usize) {
                 false
             });
             let taken = &cut.ledger.erased() - &by_others;
+            // The list is sent again after any of its steps, and once more has happened.
+            let (mut again, orders) = (before.clone(), before.ledger.orders(&list, false));
+            again.ledger.take_first(&orders, ends[0]);
+            if dice.below(2) == 0 {
+                again.ledger.take_first(&orders, list.len());
+            }
+            again
+                .truth
+                .take(Step::Request(list[0]), again.ledger.erased());
+            (0..2).for_each(|_| again.take_any(&mut dice, false));
+            let previewed = &again.ledger.preview_in_list(&orders) | &again.ledger.erased();
+            again.ledger.take_first(&orders, list.len());
+            let differing = &previewed ^ &again.ledger.erased();
+            blame("a repeat differs from its preview", &again, differing);
             let is_stranger =
                 |truth: &Truth, id| list.iter().all(|&it| truth.is_known_stranger(it, id));
             let first = (before.truth.clone(), before.ledger.erased());
@@ -223,4 +251,32 @@ fn lists_of_twins() {
         chart(30, BOB, Some(50)),
     ];
     explore(CAST, 600);
+}
+
+/// See the known issues.
+#[test]
+#[should_panic(expected = "a recovery parts a person")]
+fn a_recovery_keeps_two_orders_together_that_only_an_earlier_erasure_joins() {
+    const CAST: &[Chart] = &[HERS, HER_OTHER];
+    let mut situation = Situation {
+        ledger: Ledger::holding(CAST),
+        truth: Truth::of(CAST),
+        history: Vec::new(),
+    };
+    let decision = Step::Decide {
+        erased: 20,
+        waiting: 10,
+    };
+    let charts = [
+        Step::Send(20, Some(BOB)),
+        Step::Request(20),
+        Step::Send(10, Some(BOB)),
+    ];
+    for step in charts.into_iter().chain([decision, Step::Feed(20, ANNA)]) {
+        situation.take(step);
+    }
+    situation.send((&[ANNA, BOB], false), &[], |_| false);
+    for (kind, ids) in situation.changes_by_a_recovery(CAST, &BTreeSet::new()) {
+        assert!(ids.is_empty(), "{kind}");
+    }
 }

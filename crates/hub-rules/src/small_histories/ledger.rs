@@ -127,6 +127,23 @@ impl Ledger {
         orders
     }
 
+    /// Whom a preview of `orders` shows, which may be the rest of a list or its repeat.
+    pub fn preview_in_list(&self, orders: &[ErasureOrder]) -> BTreeSet<Id> {
+        let steps = self.entry().earlier_steps(SITES[0], orders);
+        let asked = Vec::from_iter(orders.iter().map(|order| order.pseudonym));
+        let previews = self.0.previews_in_list(steps, &asked).into_iter();
+        let linked = previews.flat_map(|it| it.linked).map(|it| it.0.pseudonym);
+        linked.chain(asked).map(id_of).collect()
+    }
+
+    /// Those whose erasures have this outcome, once the holders are done.
+    pub fn ending_as(&self, finding: Finding) -> BTreeSet<Id> {
+        let done = self.with_holders_done();
+        let outcome = |id| done.0.status(pseudonym(id))?.outcome;
+        let erased = self.erased().into_iter();
+        erased.filter(|&id| outcome(id) == Some(finding)).collect()
+    }
+
     /// One step takes the first `count` of these `orders`. Each has a new leader, which remembers nothing.
     pub fn take_first(&mut self, orders: &[ErasureOrder], count: usize) {
         let mut entry = self.entry();

@@ -201,6 +201,31 @@ impl Identities<'_> {
         reach
     }
 
+    /// Whether the `request` at this position, or else a new one, may take a step of what a list's order has `reached`.
+    /// That of an earlier step follows nothing that was said after it, and no request goes on from another's.
+    pub fn may_follow(
+        &self,
+        reached: &Reached,
+        [from, to]: [Pseudonym; 2],
+        request: Option<Position>,
+    ) -> bool {
+        let was_said = |ends| {
+            let pair = self.graph.pair(ends);
+            request.is_none_or(|request| {
+                pair.has_full_link() && pair.is_followed_at(request)
+                    || pair.standing().any(|it| it.position.precedes(request))
+                        && pair.evidence().all(|it| it.position.precedes(request))
+            })
+        };
+        let ends = ends(from, to);
+        self.erased_at(from)
+            .is_none_or(|cause| Some(cause) == request)
+            && match reached.matches.get(&ends) {
+                None => was_said(ends),
+                Some(words) => words.iter().all(|it| was_said(it.ends)),
+            }
+    }
+
     /// The other persons whom a request of `own` reaches across `number`.
     fn ways_across(&self, own: &Rc<Person>, number: Pseudonym, is_requested: bool) -> Vec<Way> {
         let parties = self.witnesses(own, number);

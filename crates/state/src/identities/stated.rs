@@ -13,7 +13,8 @@ use std::rc::Rc;
 use itertools::Itertools;
 use tamsin_protocol::Relation::{Former, Merged, Number, Own};
 use tamsin_protocol::{
-    CARRIERS_MAX, ErasureRequest, PERSON_IDENTIFIERS_MAX, Pseudonym, SiteId, Tag, Vocabulary,
+    CARRIERS_MAX, ErasureRequest, PERSON_IDENTIFIERS_MAX, Position, Pseudonym, SiteId, Tag,
+    Vocabulary,
 };
 
 use crate::persons::links::Carrier;
@@ -102,14 +103,26 @@ impl Identities<'_> {
         }
     }
 
+    /// Whether any steps of a list are hidden.
+    pub(crate) fn is_within_a_list(&self) -> bool {
+        !self.hidden.is_empty()
+    }
+
     pub(crate) fn is_erased(&self, id: Pseudonym) -> bool {
-        let unwritten = self.erasing.and_then(|all| all.get(&id));
-        if self.hidden.is_empty() {
-            return unwritten.is_some() || self.state.erasures.locate(id).is_some();
+        match self.is_within_a_list() {
+            true => self.erased_at(id).is_some_and(|it| !self.hidden.has(it)),
+            false => {
+                self.erasing.is_some_and(|all| all.contains_key(&id))
+                    || self.state.erasures.locate(id).is_some()
+            }
         }
+    }
+
+    /// The position of the request that has erased `id`, even if that is hidden.
+    pub(super) fn erased_at(&self, id: Pseudonym) -> Option<Position> {
+        let unwritten = self.erasing.and_then(|all| all.get(&id));
         let written = || self.state.erasures.get(id).map(|it| it.position);
-        let position = unwritten.map(|it| it.position).or_else(written);
-        position.is_some_and(|position| !self.hidden.has(position))
+        unwritten.map(|it| it.position).or_else(written)
     }
 
     /// A measure of the work so far, by which a caller can leave the rest of a list for later.

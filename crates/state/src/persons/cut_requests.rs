@@ -53,7 +53,8 @@ impl CutRequests {
         self.approved.iter()
     }
 
-    pub(crate) fn note_step(&mut self, time_ms: u64, step: &ListStep) {
+    /// Returns the position of that list's first step.
+    pub(crate) fn note_step(&mut self, time_ms: u64, step: &ListStep) -> Position {
         let lapsed = self
             .lists
             .iter()
@@ -64,5 +65,6 @@ impl CutRequests {
         let (stepped_ms, steps) = self.lists.entry((step.site, step.list)).or_default();
         *stepped_ms = time_ms;
         steps.add(step);
+        steps.0.get_min().map_or(step.first, |&(first, _)| first)
     }
 }

@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use tamsin_protocol::{
-    LinkState, LogIndex, LongRequest, PatientLink, Position, Pseudonym, SiteId, Tag,
+    LinkState, ListStep, LogIndex, LongRequest, PatientLink, Position, Pseudonym, SiteId, Tag,
 };
 use tamsin_tables::{Map, tables};
 
@@ -28,6 +28,8 @@ pub(crate) struct Persons {
     pub(crate) links: Links,
     pub(crate) long_requests: LongRequests,
     pub(crate) cut_requests: CutRequests,
+    /// For the position of each later step of a list, that of its first.
+    list_starts: Map<Position, Position, { 1 << 10 }>,
     /// The case of the requests at each position, if they have one.
     pub(crate) cases: Map<Position, Tag, { 1 << 10 }>,
     /// The links that wait in drafts, by site, position and ends.
@@ -49,11 +51,24 @@ pub(crate) struct Persons {
     last_position: Position,
 }
 
-tables!(Persons: links, long_requests, cases, drafts, draft_ids, set_aside, position_times);
+tables!(Persons: links, long_requests, list_starts, cases, drafts, draft_ids, set_aside, position_times);
 
 impl Persons {
     pub(crate) fn note_position(&mut self, position: Position) {
         self.last_position = self.last_position.join(position);
+    }
+
+    pub(crate) fn note_list_step(&mut self, time_ms: u64, step: &ListStep) {
+        self.note_position(step.last);
+        let start = self.cut_requests.note_step(time_ms, step);
+        if start != step.first {
+            self.list_starts.insert(step.first, start);
+        }
+    }
+
+    /// Where the list began that made the request at `position`.
+    pub(crate) fn start_of_list(&self, position: Position) -> Position {
+        self.list_starts.get(position).unwrap_or(position)
     }
 
     pub(crate) fn note_unsourced(&mut self, position: Position) {

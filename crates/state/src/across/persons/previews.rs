@@ -104,9 +104,12 @@ impl<'a> Remainders<'a> {
         let Some(own) = erasures.get(number).filter(is_due) else {
             return false;
         };
-        let graph = state.persons.links.graph();
+        let (graph, begun) = (
+            state.persons.links.graph(),
+            state.persons.start_of_list(own.position),
+        );
         state.persons.links.neighbours(number).any(|chart| {
-            let is_later = |other: Erasure| own.position.precedes(other.position);
+            let is_later = |other: Erasure| begun.precedes(other.position);
             let is_current = |said: &Carrier| !said.is(Relation::Former);
             erasures.get(chart).is_some_and(is_later)
                 && state.had_records(chart)
@@ -234,12 +237,18 @@ impl State {
         let (graph, is_erased) = (self.persons.links.graph(), |id| {
             self.erasures.get(id).is_some()
         });
-        let reached = match (identities.is_erased(asked), is_approval) {
+        // Only an identifier that its own list has taken along can still reach anybody.
+        let erasure = self.erasures.get(asked);
+        let is_repeat = erasure.is_some_and(|it| it.asked) || identities.is_erased(asked);
+        let reached = match (is_repeat, is_approval) {
             (true, _) => Reached::default(),
             (false, true) => identities.reach_of_approval(asked),
             (false, false) => identities.reach(asked),
         };
-        let ways = reached.ways_from(asked, |_| true);
+        let ways = reached.ways_from(asked, |way| {
+            let request = erasure.map(|it| it.position);
+            !identities.is_within_a_list() || identities.may_follow(&reached, way, request)
+        });
         let taken = ways.iter().filter(|&&[_, to]| !identities.is_erased(to));
         let linked = taken.filter_map(|&step| {
             let word = reached.word_of_step(&graph, step)?;
