@@ -55,3 +55,4 @@ From then on they count as erased for a cancellation, and the leader carries the
 - The keepers have no copy of these notes. If the ledger is lost between two steps, the rest is a request of its own, and what it no longer reaches waits in drafts. The rest of an approval can then be cancelled. Neither request had been acknowledged.
 - The same holds for a list that is sent again after more than an hour.
 - The parts of a list of over 50,000 ids that nobody has previewed are separate requests.
+- An outside test requested an id of a draft between two steps of its approval, with a narrower review. The approved order is then dropped as carried out, and the ids that only it had shown wait in new drafts. The uncut approval did not have this flaw. We have not tried a fix, and its test is an expected failure.

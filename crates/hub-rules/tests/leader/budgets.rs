@@ -20,7 +20,10 @@ pub fn erase_all(
     InList::join(&mut rest);
     while !rest.is_empty() {
         match script.call(site, Call::Erase(rest.clone())) {
-            Some(Reply::Accepted(first)) => _ = rest.drain(..first.len()),
+            Some(Reply::Accepted(first)) => {
+                let ordered = Vec::from_iter(rest.iter().map(|order| order.pseudonym));
+                rest.drain(..first.of_accepted(&ordered).unwrap().len());
+            }
             other => panic!("{other:?}"),
         }
         calls += 1;

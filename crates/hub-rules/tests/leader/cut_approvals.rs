@@ -115,3 +115,47 @@ fn the_approval_of_one_draft_is_taken_in_one_call_however_many_it_names() {
     script.call(1, Call::Erase(orders));
     assert_eq!(erased(&script), 8);
 }
+
+/// See the known issues.
+#[test]
+#[should_panic(expected = "BUG")]
+fn a_narrower_request_between_the_steps_of_an_approval_spares_nobody_whom_that_showed() {
+    let (mut script, orders) = with_draft();
+    let last = orders[3].pseudonym;
+    send(&mut script, 1, 1, Call::Erase(orders));
+    script.write_once();
+    script.call(2, crate::drafts::erase_reviewed(last, &[]));
+    assert_eq!(erased(&script), 8, "BUG");
+}
+
+/// Anna's chart has two erased numbers, and a stranger's has the second. A recovery judges the two decisions in turn.
+#[test]
+fn a_cancellation_and_an_approval_leave_the_same_drafts_in_one_entry_as_in_two() {
+    let fates = [false, true].map(|share_an_entry| {
+        let mut script = crate::charts::with_charts(&[]);
+        script.call(1, Call::erase([id(1), id(2)]));
+        script.chart(10, 50, &[1, 2]);
+        script.chart(20, 90, &[2]);
+        let state = script.hub.state();
+        let link_of = |chart| {
+            let mut all = state.waiting_links(SiteId(1)).into_iter();
+            all.find(|it| it.waiting().pseudonym == id(chart))
+                .unwrap()
+                .link
+        };
+        let cancel = by_somebody(LinkAction::Cancel(
+            state.links_of_draft(link_of(20).position),
+        ));
+        let approval = ErasureOrder {
+            approves: Some(Box::new(link_of(10))),
+            ..id(10).into()
+        };
+        send(&mut script, 1, 1, cancel);
+        if !share_an_entry {
+            script.write_all();
+        }
+        script.call(1, Call::Erase(vec![approval]));
+        script.fates()
+    });
+    assert_eq!(fates, [[[10], [20]]; 2]);
+}

@@ -476,11 +476,13 @@ impl Graph<'_> {
         self.pairs.insert([one, other], pair);
     }
 
-    /// Whether the ledger has ever had a withdrawal or a cancellation on any pair of `pseudonym`.
+    /// Whether the ledger or the entry has ever had a withdrawal or a cancellation on any pair of `pseudonym`.
     pub fn has_retraction(&self, pseudonym: Pseudonym) -> bool {
         let lists = &self.written.retracted_lists;
         let mut own = lists.group((pseudonym, [0; 4]), |(end, _)| end);
+        let ways = [pseudonym, Pseudonym::default()]..=[pseudonym, Pseudonym([u8::MAX; 16])];
         own.next().is_some()
+            || !self.unwritten.is_empty() && self.unwritten.range(ways).any(|it| it.1.is_none())
     }
 
     /// Whether `pseudonym` has a pair, or a chart has had it by one that was taken back. Otherwise erasing it leaves no draft.
