@@ -13,4 +13,4 @@
 **What it costs.** Nothing.
 
 **A second cause.** An outside test of the fix still saw 5 to 10 of 300 return, if a cancellation raced the approval of another chart with that number. When both shared an entry, the approval did not see the cancellation, and asked no question that a recovery then asked.
-`Graph::has_retraction` now sees the entry's own words, so the question is asked at once, as it is in two entries. The test is `a_cancellation_and_an_approval_leave_the_same_drafts_in_one_entry_as_in_two`. It fails without the fix. We have not run the outside script again.
+`Graph::has_retraction` now sees the entry's own words, so the question is asked at once, as it is in two entries. The test is `a_cancellation_and_an_approval_leave_the_same_drafts_in_one_entry_as_in_two`. It fails without the fix. The outside script now passes.
