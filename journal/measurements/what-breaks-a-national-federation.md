@@ -9,3 +9,7 @@ At that size, and with predictions, loads and single erasures going on, does any
 - A hub loses its disk, catches up and then leads.
 
 One machine of 32 cores cannot say, [for the same reasons as before](ten-storms-in-a-row.md), and it cannot cut the power of one node. We use the smaller layout of 248 cores, since tenths of a second do not matter here.
+
+**The second question.** The last run gave up on a lost ledger after 8 minutes, so nobody has checked the record after a recovery of that size. At ce75e29c, sites give their checksums back after the halt.
+With the same fill, after five storms and a leader's power loss, when are predictions, requests and completions back from a lost ledger? What does the status show meanwhile, and is the whole record right afterwards?
+A smaller federation cannot say, because the time grows with the identifiers.
