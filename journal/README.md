@@ -40,7 +40,7 @@ A figure is of the commit named beside it, and [the benchmarks](../docs/benchmar
 
 ### Ten national storms in a row
 
-[Where the storms stand](measurements/where-the-storms-stand.md) has the present table, and what stands in the way. [The outside tests](reviews/outside-tests-of-the-faster-storm.md) has what they found, and every check.
+[Where the storms stand](measurements/where-the-storms-stand.md) has the present table, and what stands in the way. [What breaks a national federation](measurements/what-breaks-a-national-federation.md) has the faults at that size. [The outside tests](reviews/outside-tests-of-the-faster-storm.md) has what they found, and every check.
 
 - [What did the work on storms gain?](measurements/what-the-work-on-storms-gained.md)
 - [Where does the time of ten national storms in a row go?](measurements/ten-storms-in-a-row.md)
