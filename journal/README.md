@@ -9,7 +9,7 @@ The journal says why Tamsin is built as it is. Each page has a problem, the opti
 | [reviews/](reviews/README.md) | Independent tests and second readings, and which targets were met or missed. |
 | [bugs/](bugs/README.md) | One page for each bug: how it showed, its cause, the fix and its test. |
 
-[Where the storms stand](measurements/where-the-storms-stand.md) has the present speed and its bottleneck. [The latest outside tests](reviews/outside-tests-of-the-faster-storm.md) and [those before them](reviews/outside-tests-of-0718e156.md) say what was found, and which leads are left.
+[Where the storms stand](measurements/where-the-storms-stand.md) has the present speed and its bottleneck. [The latest outside tests](reviews/outside-tests-at-the-limits.md), [those of the storms](reviews/outside-tests-of-the-faster-storm.md) and [those of 0718e156](reviews/outside-tests-of-0718e156.md) say what was found, and which leads are left.
 
 ## The decisions that shaped the system
 

@@ -33,6 +33,8 @@ These are among the [known issues](../../README.md#known-issues) and the [limits
 
 ## Fixed
 
+- [Many returning hospitals wait for their welcomes](many_returning_hospitals_wait_for_their_welcomes.md)
+- [The right copy of a stay was set aside](right_copy_of_a_stay_is_set_aside.md)
 - [A new leader's second write waited two seconds for etcd](new_leaders_second_write_waits_for_etcd.md)
 - [Restarted keepers are replaced by empty ones](restarted_keepers_are_replaced_by_empty_ones.md)
 - [A sound hub gives its member up after a clock went back](sound_hub_gives_up_after_its_clock_went_back.md)

@@ -2,6 +2,7 @@
 
 Independent tests, second readings of the code and of the fault tests, and the verdicts on what they found.
 
+- [What did outside tests find at the system's limits?](outside-tests-at-the-limits.md)
 - [What did outside tests find in the work on storms?](outside-tests-of-the-faster-storm.md)
 - [What did outside tests find in 0718e156, and in the fixes after it?](outside-tests-of-0718e156.md)
 - [Where does the release stand?](where-the-release-stands.md)
