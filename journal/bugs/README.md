@@ -6,6 +6,12 @@ There is one page for each bug: how it showed, its cause, the fix and its test, 
 
 These are among the [known issues](../../README.md#known-issues) and the [limits](../../docs/limits.md). Most are fixed in part, and their pages say what remains.
 
+- [An erased stay was stored if its table preceded the merge](erased_stay_is_stored_if_its_table_precedes_the_merge.md)
+- [A previewed erasure that had crossed a number fell apart after a lost ledger](previewed_erasure_falls_apart_after_a_lost_ledger.md)
+- [A full disk held up the purge of a stay](full_disk_holds_up_the_purge_of_a_stay.md)
+- [A snapshot of a site's disk brings back a standby that it had removed](snapshot_brings_back_a_removed_standby.md)
+- [A lost ledger stops a large federation for long](lost_ledger_stops_a_large_federation_for_long.md)
+- [Many returning hospitals wait for their welcomes](many_returning_hospitals_wait_for_their_welcomes.md)
 - [An erasure that races a first load says `erased`](erasure_that_races_a_first_load_says_erased.md)
 - [A repeat at another hospital reopened the cancelled draft of a later chart](repeat_elsewhere_reopens_a_later_charts_draft.md)
 - [A copy of a site's folder without its data brings back an erased patient's standby](snapshot_or_emptied_copy_brings_back_an_erased_patients_standby.md)
@@ -33,7 +39,6 @@ These are among the [known issues](../../README.md#known-issues) and the [limits
 
 ## Fixed
 
-- [Many returning hospitals wait for their welcomes](many_returning_hospitals_wait_for_their_welcomes.md)
 - [The right copy of a stay was set aside](right_copy_of_a_stay_is_set_aside.md)
 - [A new leader's second write waited two seconds for etcd](new_leaders_second_write_waits_for_etcd.md)
 - [Restarted keepers are replaced by empty ones](restarted_keepers_are_replaced_by_empty_ones.md)
@@ -43,14 +48,11 @@ These are among the [known issues](../../README.md#known-issues) and the [limits
 - [An approved chart's erasure got no addendum when another chart of its patient was approved](approved_chart_gets_no_addendum_for_a_later_one.md)
 - [A large hospital could never be audited](audit_of_a_large_hospital_never_ends.md)
 - [A cancelled draft came back after a lost ledger](cancelled_draft_returns_after_a_lost_ledger.md)
-- [A full disk held up the purge of a stay](full_disk_holds_up_the_purge_of_a_stay.md)
 - [A late holder of a returned purge gets no addendum](late_holder_of_a_returned_purge_gets_no_addendum.md)
 - [LightGBM's classifier trained on every core](lightgbm_classifier_runs_on_every_core.md)
 - [A list that its site had to split left charts which its preview had shown](list_that_its_site_splits_spares_previewed_charts.md)
-- [A previewed erasure that had crossed a number fell apart after a lost ledger](previewed_erasure_falls_apart_after_a_lost_ledger.md)
 - [A request had one copy of its line once the trail's quota was used up](request_has_one_copy_once_the_trails_quota_is_used_up.md)
 - [With 200,000 drafts, each decision took seconds](very_many_drafts_hold_up_a_decision.md)
-- [An erased stay was stored if its table preceded the merge](erased_stay_is_stored_if_its_table_precedes_the_merge.md)
 - [A successor had no limit on age, and did not say so](successor_has_no_limit_on_age_and_does_not_say_so.md)
 - [A backup lacked the membership that only the mirror had](backup_lacks_the_membership_that_only_the_mirror_has.md)
 - [A checkpoint that rotted failed every audit until a restart](checkpoint_that_rots_fails_audits_until_a_restart.md)
@@ -68,14 +70,12 @@ These are among the [known issues](../../README.md#known-issues) and the [limits
 - [Late links to widely linked patients stopped every hospital](late_links_to_widely_linked_patients_stop_every_hospital.md)
 - [`tamsin load` exited with 0 when a correction needed a time](load_exits_with_0_when_a_correction_needs_a_time.md)
 - [A long recovery looks stuck](long_recovery_looks_stuck.md)
-- [A lost ledger stops a large federation for long](lost_ledger_stops_a_large_federation_for_long.md)
 - [A patient with very many stays kills a small site](patient_with_very_many_stays_kills_a_small_site.md)
 - [`tamsin predict` parted a stay whose patient was spelt in two ways](predict_parts_a_stay_with_two_spellings.md)
 - [A `.psv` file of many encounters became one patient](psv_file_of_many_encounters_becomes_one_patient.md)
 - [A returning holder of widely linked patients stopped every hospital](returning_holder_of_widely_linked_patients_stops_every_hospital.md)
 - [A site that started itself again left its worker as a zombie](site_that_starts_again_leaves_a_zombie.md)
 - [The commands gave up on a slow line, however steadily it flowed](slow_line_never_gets_the_trail.md)
-- [A snapshot of a site's disk brings back a standby that it had removed](snapshot_brings_back_a_removed_standby.md)
 - [A successor drops the right copy of a stay](successor_drops_the_right_copy_of_a_stay.md)
 - [A successor refuses a deposit that is sent again](successor_refuses_a_deposit_that_is_sent_again.md)
 - [A tab showed one person, and erased as another](tab_keeps_anns_name_and_list_after_bob_signs_in.md)
