@@ -30,6 +30,7 @@ impl NewPlace {
         let (id, host) = (read("/etc/machine-id"), read("/proc/sys/kernel/hostname"));
         // A container often has no id of its own. Only its host's boot then proves that it is the same.
         let boot = id.is_none().then(|| {
+            tracing::warn!("this machine has no /etc/machine-id, so its next reboot will count as a move of this hub");
             fs::read_to_string("/proc/sys/kernel/random/boot_id")
                 .unwrap_or_else(|_| format!("{:?}", SystemTime::now()))
         });
@@ -40,11 +41,9 @@ impl NewPlace {
         Self::named([folder.join(NAME), data_dir.join(NAME)], name)
     }
 
-    /// The first line of `name` outlasts a reboot.
     fn named(paths: [PathBuf; 2], name: String) -> Option<Self> {
         let said = |path| match tamsin_files::if_present(fs::read_to_string(path)) {
             Ok(Some(noted)) if noted == name => LastPlace::Here,
-            Ok(Some(noted)) if noted.lines().next() == name.lines().next() => LastPlace::Unknown,
             Ok(None) => LastPlace::Unknown,
             _ => LastPlace::Elsewhere,
         };
@@ -77,12 +76,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_reboot_of_a_machine_without_an_id_is_no_sure_move() {
+    fn another_boot_of_a_machine_without_an_id_may_be_another_machine() {
         let folder = tempfile::tempdir().unwrap();
         let paths = ["one", "other"].map(|name| folder.path().join(name));
         let place = |name: &str| NewPlace::named(paths.clone(), name.into());
         place("machine\nboot").unwrap().settle();
-        assert_eq!(place("machine\nnext").unwrap().last, LastPlace::Unknown);
+        assert_eq!(place("machine\nnext").unwrap().last, LastPlace::Elsewhere);
         assert_eq!(place("other\nboot").unwrap().last, LastPlace::Elsewhere);
     }
 
