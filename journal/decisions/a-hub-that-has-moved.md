@@ -34,7 +34,9 @@ The price is that a backup from before a move waits even if it is restored in pl
 | A second move forgot a hospital that had been removed during the first wait. | A hospital that is awaited stays so. |
 
 The second has a price. A container that gets another host name counts as moved, so a hospital that is down at its start holds up the fences.
-It also bred a bug, which another outside test found. A machine without an id went by its boot, so a plain reboot held every fence. If only the boot differs, the place now counts as unknown. A block copy on another such machine, with the same host name and path, is then seen only if a hospital shows a loss.
+It also bred a bug, which another outside test found. A machine without an id went by its boot, so a plain reboot held every fence. 332dd067 took the place for unknown if only the boot differed. A further outside test then started a container's volume on another host, with the same host name and path, and it fenced beside the old hub.
+We undid that mend, since a wait that one command ends is better than a false fence. Such a hub now warns at its start. The wait is [an expected failure](../../tests/known_bugs/overload/reboot_without_machine_id_holds_every_fence.py).
 That test also attached a snapshot of `data/` alone to a fresh folder, which passed for an upgrade and fenced wrongly. So `data/` has the note too, and either copy can show a move.
 
 **What is left.** A clone of a whole machine, with the same id, name and path, has no way to see that it is not the original.
+A snapshot from before the upgrade names no place, so [a hub that is upgraded and moved at once](../../tests/known_bugs/overload/hub_that_is_upgraded_and_moved_at_once_fences_beside_the_old_one.py) fences wrongly too. Counting that as a move would make every upgrade with a hospital away wait for an operator. We have not built that.

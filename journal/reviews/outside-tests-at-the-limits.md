@@ -17,10 +17,11 @@ Each pass was made by a tester who had not written the code. A find counts if it
 | The fixes of hubs, models and clients | d6c16497 | 4 | 1, and 3 that a fix had claimed to cover | [A moved hub](../decisions/a-hub-that-has-moved.md) at once fenced a patient whom its backup lacked. |
 | The fixes of lists and approvals | 9958cf60 | 4 | 3 | A repeated list showed a later chart that it did not erase. |
 | The fixes of stays | b680bd18 | 6 | 3, and 3 that a fix had claimed to cover | A stay's right copy was set aside. |
-T8ROW
+| The mends of hubs, keepers and deposits | 5cd39ffc | 6 | 3, and 2 that a fix had claimed to cover | A snapshot of `data/` alone passed for an upgrade. |
+| The last mends | 99939fa8 | 4 | 1, and 3 that a fix had claimed to cover | A mend of reboots let a moved hub fence. We undid it, and no outside test has followed that. |
 
 The simulator found one more that a fix had bred, in [late links](../bugs/late_links_to_widely_linked_patients_stop_every_hospital.md).
-**The fixes thus bred about half as many bugs as the first four passes had found.** Most lay in the three largest new rules, for moved hubs, returned stays and cut lists.
+**The fixes thus bred 15 bugs, where the first four passes had found 22.** Most lay in the three largest new rules, for moved hubs, returned stays and cut lists.
 
 ## What held
 
@@ -42,11 +43,14 @@ The simulator found one more that a fix had bred, in [late links](../bugs/late_l
 | An earlier model's low score | The old script gave four hospitals the same records by a race, so its loss was chance. The new one waits for the site's measurement, and is weaker for that. |
 | A table that precedes its merge | It is weaker by design. The copy leaves the model at the merge, and the disk only once its draft is approved. |
 | A stay's purge on a full disk, and the leader's `erase_all` | Each had lost a check, which is back. |
+| The backup of a mirror's bad block | It lost the outside test's pause of 3 s, and still fails without the fix. |
 
 The simulator makes a saved roster durable at once and never reads receipts in pages, so only real processes cover those two paths.
 
 ## Leads that nobody has followed
 
+- Two of five storms at 400 hospitals, just after the fill, took 9.3 and 5.1 s.
+- A storm of 50,000 [takes 13% longer](../measurements/what-the-fixes-at-the-limits-cost.md). The likeliest cause is that an entry is now applied before it is written.
 - An export of 2.7 million requests gets 504 behind a default nginx, also over HTTP/1.1.
 - If a ledger is lost amid an approval, its repeat says that nothing was erased although some were.
 - While a site's checksums are due, a wipe, a write-off and a second lost ledger gave `not_found` for a patient who had been held.

@@ -14,7 +14,7 @@ from federation import ROOT, TAMSIN
 HERE = Path(__file__).parent
 SUPPORT = HERE / "support"
 FIXED = HERE / "fixed"
-# These take minutes, or their verdicts depend on the machine's speed or memory.
+# These take minutes, or depend on the machine's speed, memory or devices.
 OVERLOAD = HERE / "overload"
 RUNS_OVERLOAD = os.environ.get("TAMSIN_TEST_OVERLOAD") == "1"
 FIXED_SCRIPTS = sorted(FIXED.rglob("*.py") if RUNS_OVERLOAD else FIXED.glob("*.py"))
