@@ -40,6 +40,7 @@ A figure is of the commit named beside it, and [the benchmarks](../docs/benchmar
 
 ### Bugs at the limits
 
+- [What did the fixes at the limits cost?](measurements/what-the-fixes-at-the-limits-cost.md)
 - [How does one bad entry not stop every hub for good?](decisions/applying-an-entry-before-it-is-written.md)
 - [How can a request be cut into steps without changing whom it reaches?](decisions/cutting-a-request-into-steps.md)
 - [What happens at ten times the lists that the leader can take?](decisions/ten-times-too-many-lists.md)

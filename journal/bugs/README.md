@@ -6,6 +6,7 @@ There is one page for each bug: how it showed, its cause, the fix and its test, 
 
 These are among the [known issues](../../README.md#known-issues) and the [limits](../../docs/limits.md). Most are fixed in part, and their pages say what remains.
 
+- [A list that is cut twice says `not_found` of an erased patient's number](list_that_is_cut_twice_says_not_found.md)
 - [An erased stay was stored if its table preceded the merge](erased_stay_is_stored_if_its_table_precedes_the_merge.md)
 - [A previewed erasure that had crossed a number fell apart after a lost ledger](previewed_erasure_falls_apart_after_a_lost_ledger.md)
 - [A full disk held up the purge of a stay](full_disk_holds_up_the_purge_of_a_stay.md)
