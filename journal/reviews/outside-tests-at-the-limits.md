@@ -63,4 +63,12 @@ The simulator makes a saved roster durable at once and never reads receipts in p
 
 ## The checks
 
-CHECKS
+| check | commit | result |
+|---|---|---|
+| `.ci/run`, again | b0885af8 | It had passed once, and then failed on [a test that raced with its page](../decisions/tests-that-fail-by-chance.md#a-page-that-loads-itself-again). |
+| The Rust and Python tests, under a load of 80 to 210 | d31a569d | One of 3,487 failed, since the test of circles could not read a new attribute. The simulator was stopped early, and had found the bug of late links. |
+| `.ci/run`, under a load of up to 360 | 930ae4cf | It passed. |
+| `.ci/run`, beside a promise check | 5e88e23f | It passed. |
+| The earlier outside tests' scripts for persons, backups, proofs, exports, clients, members, cards, drafts, lists, stays and bounds | 99939fa8 | 141 of 143 passed. One did not find the program by its name, and passed once it could. The other waits for a webhook's pauses to pass 59 s, which they no longer do. |
+
+We did not run chaos at full size, new seeds of the simulator, the planted bugs, or an audit at a real 5M patients. Of the scripts of overload, only the new ones and those of the mended bugs were run.
